@@ -33,9 +33,8 @@ The operator knows who the admins were, and passes `--accept-recovery`, as for a
 Only a correct member's answer shows that no record exists, so a contradiction needs three answers. Requiring those for every log lost: five colluders would
 simply not answer, and no fork could be proven from mirrors. Two proven seals of version 4 exclude an old recovery, and so does a genesis of version 4.
 
-One case remains on paper. If most members' size records are damaged too, the plan's range may be too short. A checkpoint from after that recovery can then
-contradict a longer mirror of the dropped branch, and an auditor that reads only this mirror, with `--skip-members`, reports a fork. `evidence verify` does not confirm
-it without the members, since the checkpoint has no seal.
+If most members' size records are damaged too, the plan's range may be too short. A checkpoint from after that recovery can then contradict a longer mirror of the dropped branch.
+A head without a seal therefore [proves nothing](bugs/recovery/loss-of-unknown-size-reuses-indexes.md) until a quorum attests the generation.
 
 ## What was deleted
 

@@ -21,6 +21,7 @@ The recovery is now a link, so a host learns it with the chain, and nobody can s
 3. A head that the chain contradicts is replaced by the last boundary. One event per new generation tells the resolver, the renewals and pending calls.
 
 Every recovery pads the log, so the recovered CRL always has the highest number. The revocation tracker therefore needs no event at all, and its rules for a CRL or bundle of a dropped branch are deleted.
+That was wrong for a [loss of unknown size](bugs/recovery/loss-of-unknown-size-reuses-indexes.md), after which a dropped CRL needs a lower rank.
 I also deleted the rule that an announced CRL replaces a held one with a higher number, and a test showed that wrong: a `crl.pem` may stem from an unpadded recovery of state version 2.
 The deletion is also safer: while its bundle counted as dropped, a host accepted a CRL of any age, with the roots of that time. A dropped bundle now stays in force until the next one, which is right because no recovery undoes a change of the roots.
 

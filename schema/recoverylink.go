@@ -116,6 +116,11 @@ func (p *RecoveryPlan) IsIndexLost(index int64) bool {
 	return p.Kept.Size <= index && index < p.LostSize
 }
 
+// DropsPosition reports whether the recovery removes the end of a log of size, whose last seal is of epoch.
+func (p *RecoveryPlan) DropsPosition(epoch uint64, size int64) bool {
+	return epoch <= p.Epoch && size > p.Kept.Size
+}
+
 // BuildMembership returns the membership of the epoch that the recovery starts.
 func (p *RecoveryPlan) BuildMembership() *Membership {
 	return &Membership{Epoch: p.Epoch + 1, Members: p.Control.Members, Authority: p.Control.Authority}

@@ -38,11 +38,28 @@ func (c *Chain) GetLastRecovery() *schema.SignedRecovery {
 // epoch, or nil. For the entry at an index, size is that index plus 1.
 func (c *Chain) FindDroppingRecovery(epoch uint64, size int64) *schema.SignedRecovery {
 	for _, recovery := range c.recoveries {
-		if epoch <= recovery.Plan.Epoch && size > recovery.Plan.Kept.Size {
+		if recovery.Plan.DropsPosition(epoch, size) {
 			return recovery
 		}
 	}
 	return nil
+}
+
+// TruncateBeforeLoss returns the chain as it was before the recovery that has dropped head, or the receiver if none has.
+func (c *Chain) TruncateBeforeLoss(head *schema.Head) *Chain {
+	if recovery := c.FindDroppingRecovery(head.Seal.Epoch, head.Size); recovery != nil {
+		return c.truncateToEpoch(recovery.Plan.Epoch)
+	}
+	return c
+}
+
+// SelectForReceipt returns the chain under which to verify a stored receipt. That precedes a recovery that has dropped
+// the receipt's head and kept its entry, since such a head extends the kept tree. Otherwise it is the receiver.
+func (c *Chain) SelectForReceipt(receipt *schema.Receipt) *Chain {
+	if c.FindDroppingRecovery(receipt.Head.Seal.Epoch, receipt.Index+1) != nil {
+		return c
+	}
+	return c.TruncateBeforeLoss(&receipt.Head)
 }
 
 // GetStartSize returns the size of the log before the first batch of epoch, which must be in the chain. It is 0 for epoch 0.

@@ -90,8 +90,10 @@ func newCertVerifyCommand() *cobra.Command {
 
 // checkReceiptIsKept fails if the session's head contradicts receipt. No CRL of that log can then list its certificate.
 func (s *session) checkReceiptIsKept(ctx context.Context, receipt *schema.Receipt) error {
-	head, err := s.Head(), s.Chain().VerifyHead(&receipt.Head)
-	if err == nil && receipt.Head.Size <= head.Size {
+	head, chain := s.Head(), s.Chain()
+	err := chain.SelectForReceipt(receipt).VerifyHead(&receipt.Head)
+	// If a recovery has dropped only the receipt's head, its link already shows that the entry is kept.
+	if err == nil && receipt.Head.Size <= head.Size && chain.VerifyHead(&receipt.Head) == nil {
 		_, err = s.GetConsistencyProof(ctx, receipt.Head.Tree, head.Tree)
 	}
 	if err == nil || classifyError(err) == exitUnavailable {

@@ -12,7 +12,6 @@ import (
 	"github.com/lomafreight/septet/internal/log/audit"
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify"
 )
 
 // readReceipt returns the verified receipt of the entry whose index is the text of an argument.
@@ -139,7 +138,7 @@ func resolveTree(ctx context.Context, tree *logclient.Tree, argument string) (pr
 		if err != nil {
 			return prefix, invalidInputf("%s is neither a tree size nor a checkpoint or receipt: %w", argument, err)
 		}
-		checkpoint, _ := verify.ParseCheckpoint(text) // ReadHeadFile has parsed it
+		checkpoint, _ := audit.ParseHeadFile(text) // ReadHeadFile has parsed it
 		if checkpoint.Origin != tree.Chain.Origin() {
 			return prefix, invalidInputf("%s has origin %q, expected %q", argument, checkpoint.Origin, tree.Chain.Origin())
 		}

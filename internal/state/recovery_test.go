@@ -459,3 +459,21 @@ func TestRecoveryKeepsABoundaryWithoutALink(t *testing.T) {
 		requireEqual(t, "epoch", h.getView().Seal().Epoch, plan.Epoch+1)
 	}
 }
+
+// An expected failure: the request should be superseded. See journal/bugs/recovery/loss-of-unknown-size-reuses-indexes.md.
+func TestKnownBugRequestOfABranchOfUnknownSizeCommitsAgain(t *testing.T) {
+	h, dropped := newBranches(t)
+	plan := h.planRecovery(dropped)
+	plan.ReplacesRoot = true
+	for range 10 {
+		dropped.execute()
+	}
+	request := dropped.signAsAdmins(&schema.SetParameters{Parameters: *dropped.getView().Parameters()})
+	dropped.accept(request)
+	h.applyRecovery(plan)
+	h.resume()
+	for h.getView().LogSize() < dropped.getView().LogSize() {
+		h.execute()
+	}
+	h.accept(request)
+}

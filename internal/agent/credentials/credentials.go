@@ -124,7 +124,7 @@ func load(readText textReader, directory string, chain *verify.Chain) (*renewal.
 	if err != nil {
 		return nil, err
 	}
-	credential.Leaf, err = chain.VerifyCertificate(certificates[0].Bytes, credential.Receipt, nil)
+	credential.Leaf, err = chain.SelectForReceipt(credential.Receipt).VerifyCertificate(certificates[0].Bytes, credential.Receipt, nil)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
@@ -220,7 +220,7 @@ func loadReceipt(readText textReader, path string, chain *verify.Chain) (*schema
 	}
 	receipt, err := chain.ParseReceipt([]byte(text))
 	if err == nil {
-		_, err = chain.VerifyReceipt(receipt)
+		_, err = chain.SelectForReceipt(receipt).VerifyReceipt(receipt)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

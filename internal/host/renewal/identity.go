@@ -75,7 +75,9 @@ type snapshot struct {
 	err      error
 	isClosed bool
 
-	// position, root and lifetime are those of the latest certificate, whose serial is position.Size-1. Without one, lifetime is 0.
+	// serial, root and lifetime are those of the latest certificate. Without one, lifetime is 0.
+	serial int64
+	// position is that of the head of its receipt, which no longer verifies once a recovery has dropped it. It is zero without a receipt.
 	position trust.Position
 	root     schema.RootID
 	lifetime time.Duration
@@ -132,14 +134,14 @@ func (i *Identity) GetUsableCredential() (*Credential, error) {
 // IsRenewalDue also holds without a certificate, and if the CRL names it or retires its root.
 func (i *Identity) IsRenewalDue() bool {
 	current, head, held := i.current.Load(), i.set.config.Trust.GetHead(), i.set.config.Revocations.GetList()
-	isDueAtHead := head != nil && (head.Seal.Time.Time().After(current.renewalTime) || head.Size >= current.position.Size && head.Seal.Time.Time().Before(current.notBefore))
-	return i.set.env.Now() >= current.renewAt || isDueAtHead || held.IsSerialRevoked(current.position.Size-1) || held != nil && held.Bundle.IsRetired(current.root)
+	isDueAtHead := head != nil && (head.Seal.Time.Time().After(current.renewalTime) || head.Size > current.serial && head.Seal.Time.Time().Before(current.notBefore))
+	return i.set.env.Now() >= current.renewAt || isDueAtHead || held.IsSerialRevoked(current.serial) || held != nil && held.Bundle.IsRetired(current.root)
 }
 
 // IsRenewalPending reports whether the Identity is due to replace credential, which may be nil, or has replaced it.
 // It compares the serial numbers because a certificate is tracked before OnIssue, and published after it.
 func (i *Identity) IsRenewalPending(credential *Credential) bool {
-	return credential == nil || i.IsRenewalDue() || credential.Leaf.SerialNumber.Int64() != i.current.Load().position.Size-1
+	return credential == nil || i.IsRenewalDue() || credential.Leaf.SerialNumber.Int64() != i.current.Load().serial
 }
 
 // Renew makes the renewal due now.
@@ -204,7 +206,10 @@ func (i *Identity) setCredential(next *snapshot, credential *Credential) {
 
 // trackCertificate makes the next renewal depend on the certificate of credential.
 func (i *Identity) trackCertificate(next *snapshot, credential *Credential, now time.Time) {
-	next.position.Size = credential.Leaf.SerialNumber.Int64() + 1
+	next.serial, next.position = credential.Leaf.SerialNumber.Int64(), trust.Position{}
+	if credential.Receipt != nil {
+		next.position = trust.GetPosition(&credential.Receipt.Head)
+	}
 	if root := i.set.SelectBundle(credential).FindIssuer(credential.Leaf); root != nil {
 		next.root = root.ID
 	}

@@ -14,7 +14,7 @@ import (
 // EnsureBundle makes the host hold the bundle with version, or a later one. Concurrent calls share a fetch.
 func (t *Tracker) EnsureBundle(scope *sched.Scope, version int64, done func(error)) {
 	// A later version from the state file does not count, since an admin recovery may have dropped it.
-	if t.config.Trust.GetBundle().Version == version || t.hasFetchedListSince(version) {
+	if t.rankBundle(t.config.Trust.GetBundle()) == version || t.hasFetchedListSince(version) {
 		done(nil)
 		return
 	}
@@ -24,7 +24,7 @@ func (t *Tracker) EnsureBundle(scope *sched.Scope, version int64, done func(erro
 		fetchScope := t.env.Lifetime.WithTimeout(defaultInterval)
 		t.fetchList(fetchScope, max(1, version), peers.Options{}, env.CloseBefore(fetchScope, func(_ *List, err error) {
 			delete(t.bundleFetches, version)
-			if held := t.config.Trust.GetBundle().Version; err == nil && held < version {
+			if held := t.rankBundle(t.config.Trust.GetBundle()); err == nil && held < version {
 				err = fmt.Errorf("bundle has version %d, expected at least %d", held, version)
 			}
 			done(err)
@@ -40,16 +40,21 @@ func (t *Tracker) SelectBundle(leaf *x509.Certificate, own *verify.Bundle) *veri
 	case held == nil:
 	case own == nil && (held.FindIssuer(leaf) != nil || held.Version > leaf.SerialNumber.Int64()):
 		return held
-	case own != nil && (held.Version >= own.Version || t.hasFetchedListSince(own.Version)):
+	case own != nil && (t.rankBundle(held) >= t.rankBundle(own) || t.hasFetchedListSince(t.rankBundle(own))):
 		return held
 	}
 	return nil
 }
 
+// rankBundle is rankList for the version of bundle.
+func (t *Tracker) rankBundle(bundle *verify.Bundle) int64 {
+	return t.config.Trust.ClampIndex(bundle.Version, bundle.Receipt)
+}
+
 // getMinListIndex returns the lowest index of a CRL that would not bring back an earlier bundle.
 func (t *Tracker) getMinListIndex() int64 {
 	if bundle := t.config.Trust.GetBundle(); bundle != nil {
-		return max(1, bundle.Version)
+		return max(1, t.rankBundle(bundle))
 	}
 	return 1
 }
@@ -57,5 +62,5 @@ func (t *Tracker) getMinListIndex() int64 {
 // hasFetchedListSince reports whether a replica has supplied the held CRL, and its index is at least minIndex.
 func (t *Tracker) hasFetchedListSince(minIndex int64) bool {
 	list := t.GetList()
-	return list != nil && list.Receipt != nil && list.getIndex() >= minIndex
+	return list != nil && list.Receipt != nil && t.rankList(list) >= minIndex
 }

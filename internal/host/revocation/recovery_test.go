@@ -135,3 +135,40 @@ func TestCertificateOfADroppedReceiptIsNotReturned(t *testing.T) {
 		t.Error("the certificate is returned, expected an *OutcomeUnknownError")
 	}
 }
+
+// A loss of unknown size does not pad the log beyond the dropped branch.
+func TestDroppedListIsReplacedByOneWithALowerIndex(t *testing.T) {
+	log := verifytest.NewLog(7)
+	log.PublishAuthority()
+	log.Commit()
+	keptIndex, keptDER := log.AppendRevocationList()
+	log.Commit()
+	dropped := log.Fork()
+	for range 20 {
+		dropped.Commit()
+	}
+	reply, config := commitPublication(t, dropped), host.Config{Chain: log.Chain, Storage: hosttest.Storage{}}
+	h := hosttest.New(t, config)
+	acceptReply := func(reply *protocol.Committed) {
+		list := testutil.Must(revocation.VerifyPublication(h.Trust.GetChain(), reply.Signed, reply, nil))
+		h.Run(func(done func(error)) { h.Revocations.ObserveFetch(list, done) })
+	}
+	acceptReply(reply)
+	log.ApplyRecovery(log.PlanRecovery(log.Size()))
+	h.Trust.ObserveChain(log.Chain)
+	h.Run(h.Trust.Save)
+	index, der := log.AppendRevocationList()
+	log.Commit()
+	restarted := hosttest.New(t, config)
+	if count, minIndex := len(restarted.Trust.GetBundle().Roots), restarted.Revocations.GetMinListIndex(); count != 2 || minIndex <= keptIndex || minIndex > index {
+		t.Errorf("a restarted host has %d roots and accepts a CRL from index %d, expected 2 roots and an index of %d to %d", count, minIndex, keptIndex+1, index)
+	}
+	acceptReply(&protocol.Committed{Receipt: *log.BuildReceipt(keptIndex), Signed: keptDER})
+	if number := h.Revocations.GetList().Number.Int64(); number == keptIndex {
+		t.Errorf("the CRL has index %d, expected the dropped one until the recovered log publishes one", number)
+	}
+	acceptReply(&protocol.Committed{Receipt: *log.BuildReceipt(index), Signed: der})
+	if number := h.Revocations.GetList().Number.Int64(); number != index {
+		t.Errorf("the CRL has index %d, expected the recovered log's %d", number, index)
+	}
+}

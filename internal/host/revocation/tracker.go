@@ -3,8 +3,8 @@
 // Each name sync proves the index of the latest CRL, so the host fetches only when that changes. While no sync
 // does, it asks one replica after another.
 //
-// Invariants: the held CRL is replaced only by a later one, or by the announced one. A recovery pads the log, so the next CRL
-// follows a dropped one. It counts as current only while a fresh name sync announces no later one.
+// Invariants: the held CRL is replaced only by a later one, or by the announced one. The first CRL after a recovery
+// follows a dropped one, whatever their indexes. It counts as current only while a fresh name sync announces no later one.
 package revocation
 
 import (
@@ -87,7 +87,7 @@ func (t *Tracker) GetState() (list *List, isConfirming bool) {
 func (t *Tracker) GetCurrentList() (list *List, isCurrent bool) {
 	index, _ := t.lookUpAnnouncedIndex()
 	current := t.current.Load()
-	return current.list, index > 0 && current.list.getIndex() >= index && !t.isListLost(current)
+	return current.list, index > 0 && t.rankList(current.list) >= index && !t.isListLost(current)
 }
 
 func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
@@ -111,10 +111,18 @@ func (t *Tracker) Restore(restored *List) {
 	}
 }
 
+// rankList returns the index by which list, which may be nil, compares with the CRLs of the current log.
+func (t *Tracker) rankList(list *List) int64 {
+	if list == nil {
+		return 0
+	}
+	return t.config.Trust.ClampIndex(list.getIndex(), list.Receipt)
+}
+
 // observeFetch takes a verified list unless it is older, and returns the held list.
 func (t *Tracker) observeFetch(scope *sched.Scope, list *List, done func(*List, error)) {
 	t.config.Trust.ObserveHead(&list.Receipt.Head)
-	if held := t.current.Load(); t.isListLost(held) || list.getIndex() > held.list.getIndex() || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
+	if held := t.current.Load(); t.isListLost(held) || t.rankList(list) > t.rankList(held.list) || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
 		t.config.Trust.SetBundle(list.Bundle)
 		t.setList(list)
 	}
@@ -153,8 +161,8 @@ func getAnnouncedIndex(answer names.Answer) int64 {
 	return answer.GetRevocationListIndex()
 }
 
-// isListLost reports whether a head that was the latest after the list arrived lacks it. A stored CRL may be of a branch that a
-// recovery has dropped under state version 1 or 2, which did not pad the log.
+// isListLost reports whether a head that was the latest after the list arrived lacks it. A stored CRL has no receipt, and may be
+// of a dropped branch beyond which the recovery has not padded the log.
 func (t *Tracker) isListLost(held *snapshot) bool {
 	index, _ := t.lookUpAnnouncedIndex()
 	return t.env.Now()-held.receivedAt > names.MaxStaleness && index > 0 && index < held.list.getIndex()

@@ -111,8 +111,14 @@ type Submitter struct {
 func New(e *env.Env, config Config) *Submitter {
 	s := &Submitter{env: e, config: config, signer: requestSigner{env: e, genesis: config.Trust.GetGenesisHash()}}
 	s.hostKey.Store(&config.HostKey)
+	config.Trust.Losses.Subscribe(s.rewindSequence)
 	config.Trust.Losses.Subscribe(s.markLostRotations)
 	return s
+}
+
+// rewindSequence takes back the numbers of a dropped branch that was longer than the recovered log, which would refuse their successors.
+func (s *Submitter) rewindSequence(loss trust.Loss) {
+	s.sequence = min(s.sequence, schema.NextSequence(0, loss.Plan.GetStartSize()))
 }
 
 // Execute commits request once.

@@ -2,7 +2,6 @@ package trust
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -10,16 +9,20 @@ import (
 // ErrBranchDropped ends a call that was made for a head which an admin recovery has dropped.
 var ErrBranchDropped = errors.New("an admin recovery has dropped the head for which the call was made")
 
-// A Position is the size of the log up to something that the host holds. No recovery uses an index again, so it needs no epoch.
+// A Position is the size of the log up to something that the host holds, and the epoch of a head that covers it.
+// The size alone is ambiguous, since the log uses indexes again after a loss of unknown size.
 type Position struct {
-	Size int64
+	Epoch uint64
+	Size  int64
 }
 
 // GetPosition returns the Position of all that head covers.
-func GetPosition(head *schema.Head) Position { return Position{head.Size} }
+func GetPosition(head *schema.Head) Position { return Position{head.Seal.Epoch, head.Size} }
 
 // GetReceiptPosition returns the Position of the receipt's entry.
-func GetReceiptPosition(receipt *schema.Receipt) Position { return Position{receipt.Index + 1} }
+func GetReceiptPosition(receipt *schema.Receipt) Position {
+	return Position{receipt.Head.Seal.Epoch, receipt.Index + 1}
+}
 
 // A Loss is what the recovery that starts a generation has dropped. That of a lossless one contains nothing that was confirmed.
 type Loss struct {
@@ -27,7 +30,9 @@ type Loss struct {
 }
 
 // ContainsPosition reports whether the last entry up to position is lost.
-func (l Loss) ContainsPosition(position Position) bool { return l.Plan.IsIndexLost(position.Size - 1) }
+func (l Loss) ContainsPosition(position Position) bool {
+	return l.Plan.DropsPosition(position.Epoch, position.Size)
+}
 
 // ContainsHead is false for a nil head.
 func (l Loss) ContainsHead(head *schema.Head) bool {
@@ -37,9 +42,18 @@ func (l Loss) ContainsHead(head *schema.Head) bool {
 // ContainsLost reports whether a recovery in the chain has dropped the last entry up to position.
 func (s *Store) ContainsLost(position Position) bool {
 	chain := s.GetChain()
-	return chain != nil && slices.ContainsFunc(chain.ListRecoveries(), func(recovery *schema.SignedRecovery) bool {
-		return Loss{&recovery.Plan}.ContainsPosition(position)
-	})
+	return chain != nil && chain.FindDroppingRecovery(position.Epoch, position.Size) != nil
+}
+
+// ClampIndex returns index, or less if a recovery has dropped that entry of the head of receipt and has not padded the
+// log beyond it. The result is below every index that the recovered log uses. Receipt may be nil.
+func (s *Store) ClampIndex(index int64, receipt *schema.Receipt) int64 {
+	if chain := s.GetChain(); chain != nil && receipt != nil {
+		if recovery := chain.FindDroppingRecovery(receipt.Head.Seal.Epoch, index+1); recovery != nil {
+			return min(index, recovery.Plan.GetMaxSize())
+		}
+	}
+	return index
 }
 
 // IsHeadDropped reports whether a recovery in the chain has dropped head, which was verified before.

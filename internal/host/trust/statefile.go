@@ -100,7 +100,8 @@ func (c *Config) parseStateFile(data []byte) (parsed snapshot, err error) {
 		return parsed, nil
 	}
 	// The bundle stays in force until a later one replaces it, also if a recovery has dropped its entry.
-	bundle, err := chain.Truncate(stored.bundle.receipt.Head.Size).VerifyBundle(stored.bundle.encoded, &stored.bundle.receipt)
+	bundleHead := &stored.bundle.receipt.Head
+	bundle, err := chain.TruncateBeforeLoss(bundleHead).Truncate(bundleHead.Size).VerifyBundle(stored.bundle.encoded, &stored.bundle.receipt)
 	if err == nil {
 		parsed.bundle = bundle
 	}

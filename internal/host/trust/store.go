@@ -165,7 +165,7 @@ func (s *Store) ObserveHead(head *schema.Head) {
 		return
 	}
 	held := s.GetHead()
-	isLarger := held == nil || head.Size > held.Size
+	isLarger := held == nil || head.Size > held.Size || s.IsHeadDropped(held) && head.Seal.Epoch > held.Seal.Epoch
 	if isLarger {
 		s.editSnapshot(func(next *snapshot) {
 			next.head = new(*head) // a pointer into a receipt would keep the whole receipt alive

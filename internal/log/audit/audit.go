@@ -166,7 +166,7 @@ func (a *Auditor) auditLatest(ctx context.Context, summary *Summary) error {
 		a.keepPassedBoundaries(ctx, logEnd.Tree, witnesses)
 		return err
 	}
-	compared, err := a.compareHeads(ctx, logEnd.Tree, remaining)
+	compared, err := a.compareHeads(ctx, logEnd, remaining)
 	if err != nil {
 		return err
 	}

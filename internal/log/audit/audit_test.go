@@ -208,6 +208,14 @@ func TestForkIsProven(t *testing.T) {
 		"CheckpointFile": func(f, fork *fixture, config Config) outcome {
 			config.HeadPaths = []string{filepath.Dir(fork.writeCheckpoint(fork.GetHead()))}
 			f.RotateKey(0)
+			return f.runAuditWithMembers(7, config)
+		},
+		"ReceiptFileWithoutMembers": func(f, fork *fixture, config Config) outcome {
+			head := fork.GetHead()
+			text := testutil.Must(fork.GetChain().FormatReceipt(&schema.Receipt{Head: *head, Index: head.Size - 1, Entry: schema.MarshalEntry(&head.Seal), Proof: head.SealProof}))
+			config.HeadPaths = []string{filepath.Join(f.t.TempDir(), "receipt")}
+			testutil.RequireNoError(f.t, os.WriteFile(config.HeadPaths[0], text, 0o600))
+			f.RotateKey(0)
 			return f.runAudit(config)
 		},
 		"DifferentEpochChains": func(f, fork *fixture, config Config) outcome {
@@ -221,7 +229,7 @@ func TestForkIsProven(t *testing.T) {
 			fork.issue("web", 9)
 			f.expectIncomplete(f.runAuditWithTimeout(retryTimeout, Config{Directory: config.Directory, HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}), "sources serve only")
 			f.issue("web", 20)
-			return f.runAudit(config)
+			return f.runAuditWithMembers(7, config)
 		},
 		"ShorterForkIsKeptUntilTheLogReturns": func(f, fork *fixture, config Config) outcome {
 			f.issue("web", 9)
@@ -270,7 +278,7 @@ func TestHeadOfAMinorityDoesNotFailTheAudit(t *testing.T) {
 		head.Cosignatures, head.OriginSignature = head.Cosignatures[:2], nil
 		paths = append(paths, fork.writeCheckpoint(&head))
 	}
-	o := f.runAudit(Config{Directory: t.TempDir(), HeadPaths: paths})
+	o := f.runAuditWithMembers(7, Config{Directory: t.TempDir(), HeadPaths: paths})
 	f.expectSuccess(o, 0)
 	if reports := selectEvents[*Misbehaviour](o); len(reports) != 1 || reports[0].Kind != evidence.KindFalseCosignature || len(selectEvents[*Warning](o)) != 1 {
 		t.Fatalf("events are %v, expected a false cosignature and a warning", o.events)

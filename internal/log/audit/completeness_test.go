@@ -42,7 +42,7 @@ func TestHeadDirectoryIsReadWithItsLinksAndSubdirectories(t *testing.T) {
 	text := strings.ReplaceAll(string(testutil.Must(os.ReadFile(fork.writeCheckpoint(fork.GetHead())))), "\n", "\r\n")
 	encoded := testutil.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(text)))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(subdirectory, "receipt"), encoded, 0o600))
-	f.expectProof(f.runAudit(config), evidence.KindFork, "contradicts")
+	f.expectProof(f.runAuditWithMembers(7, config), evidence.KindFork, "contradicts")
 }
 
 func TestNamedHeadFileWithoutCheckpointMakesThePassIncomplete(t *testing.T) {
@@ -157,7 +157,7 @@ func TestForkNamesItsSignersAfterEveryKeyHasRotated(t *testing.T) {
 		f.RotateKey(position)
 	}
 	f.issue("web", 1)
-	result := f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}})
+	result := f.runAuditWithMembers(7, Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}})
 	f.expectProof(result, evidence.KindFork, "contradicts")
 	if culprits := selectEvents[*Misbehaviour](result)[0].Culprits; len(culprits) < 3 {
 		t.Errorf("culprits are %v, expected the at least 3 members that signed both branches", culprits)

@@ -104,7 +104,7 @@ func (l *headLister) addPath(path string) {
 	}
 }
 
-// ReadHeadFile returns the checkpoint in a checkpoint or receipt file, without verifying it.
+// ReadHeadFile returns the text of a checkpoint or receipt file, which ParseHeadFile accepts. It verifies nothing.
 func ReadHeadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -116,25 +116,34 @@ func ReadHeadFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	text = []byte(textfile.Decode(text))
+	_, err = ParseHeadFile(text)
+	return text, err
+}
+
+// ParseHeadFile returns the checkpoint in the text of a checkpoint or a receipt, without verifying it.
+func ParseHeadFile(text []byte) (*verify.Checkpoint, error) {
 	origin := originLine.FindIndex(text)
 	if origin == nil {
 		return nil, errNoCheckpoint
 	}
-	text = text[origin[0]:]
-	_, err = verify.ParseCheckpoint(text)
-	return text, err
+	return verify.ParseCheckpoint(text[origin[0]:])
 }
 
 // buildWitness places the head in the epoch to which most of its cosigners belong. A checkpoint has
 // no seal, so the head's has only the epoch and the time, which is all that a cosignature depends on.
+// A receipt keeps its seal if that is proven, and of a generation in chain.
 func (f headFile) buildWitness(chain *verify.Chain) witness {
-	checkpoint, _ := verify.ParseCheckpoint(f.text) // ReadHeadFile has parsed it
+	checkpoint, _ := ParseHeadFile(f.text) // ReadHeadFile has parsed it
 	best, cosignatureTime := &schema.Head{Tree: checkpoint.Tree}, findCosignatureTime(f.text)
 	for epoch := range chain.Epoch() + 1 {
 		head, err := chain.AssembleHead(checkpoint, &schema.Seal{Epoch: epoch, Time: cosignatureTime}, nil)
 		if err == nil && len(head.Cosignatures) >= len(best.Cosignatures) {
 			best = head
 		}
+	}
+	if receipt, err := chain.ParseReceipt(f.text); err == nil && receipt.Head.Tree == best.Tree && evidence.HasProvenSeal(&receipt.Head) &&
+		receipt.Head.Seal.Generation <= chain.Generation() && len(receipt.Head.Cosignatures) >= len(best.Cosignatures) {
+		best = &receipt.Head
 	}
 	isMinority := !evidence.ExceedsFaultBound(chain, best) && len(evidence.ListCosigners(chain, best)) == checkpoint.CountSignatures()
 	return witness{source: f.path, head: best, isMinority: isMinority}

@@ -19,6 +19,11 @@ const maxUnconfirmedHeads = 64
 // earlierPassSource names the source of an unconfirmed head.
 const earlierPassSource = "an earlier pass"
 
+// errUnknownGeneration reports a contradiction that correct members may have signed. After a loss of unknown size the log
+// uses sizes again, and only a seal shows the generation of a head.
+var errUnknownGeneration = errors.New("its head is not in the log, which is misbehaviour unless it follows a recovery that the sources lack; " +
+	"that needs a receipt in place of a checkpoint, or the answers of a quorum of members, which --skip-members omits")
+
 // A witness is a head that someone has seen. Only its tree and signatures are reliable.
 type witness struct {
 	source string
@@ -117,7 +122,8 @@ type comparison struct {
 }
 
 // compareHeads checks that each witness is a prefix of tree. It keeps the larger ones for later passes.
-func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnesses []witness) (*comparison, error) {
+func (a *Auditor) compareHeads(ctx context.Context, logEnd *logclient.LogEnd, witnesses []witness) (*comparison, error) {
+	tree := logEnd.Tree
 	var unconfirmed []schema.Head
 	keep := func(head *schema.Head) { unconfirmed = appendUnconfirmed(unconfirmed, head) }
 	if a.head != nil && a.head.Size > tree.Head.Size {
@@ -125,8 +131,13 @@ func (a *Auditor) compareHeads(ctx context.Context, tree *logclient.Tree, witnes
 	}
 	result := &comparison{extendsPrevious: a.head == nil}
 	for _, witness := range witnesses {
-		isPrefix, err := a.compareHead(ctx, tree, witness)
+		isPrefix, err := a.compareHead(ctx, logEnd, witness)
 		switch {
+		case errors.Is(err, errUnknownGeneration) && witness.isMinority:
+			a.OnEvent(&Warning{witness.source, err.Error()})
+		case errors.Is(err, errUnknownGeneration):
+			keep(witness.head)
+			result.unresolvedErr = fmt.Errorf("%s: %w", witness.source, err)
 		case err != nil:
 			return nil, err
 		case isPrefix:
@@ -163,7 +174,8 @@ func appendUnconfirmed(heads []schema.Head, head *schema.Head) []schema.Head {
 }
 
 // compareHead reports whether the head of witness is a prefix of tree, and any misbehaviour that it proves.
-func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness witness) (isPrefix bool, err error) {
+func (a *Auditor) compareHead(ctx context.Context, logEnd *logclient.LogEnd, witness witness) (isPrefix bool, err error) {
+	tree := logEnd.Tree
 	if witness.head.Size > tree.Head.Size {
 		if witness.isMinority {
 			a.OnEvent(&Warning{witness.source, fmt.Sprintf("its head of size %d is not cosigned by a quorum", witness.head.Size)})
@@ -178,7 +190,10 @@ func (a *Auditor) compareHead(ctx context.Context, tree *logclient.Tree, witness
 		// The signers of tree continue an epoch that has ended in the chain of witness.
 		conflict.Committed, conflict.Other = conflict.Other, conflict.Committed
 		err = a.reportProof(witness.chain, conflict)
-	case witness.isMinority || evidence.ExceedsFaultBound(tree.Chain, witness.head):
+	case !witness.isMinority && !evidence.ExceedsFaultBound(tree.Chain, witness.head):
+	case !logEnd.IsGenerationLatest && !evidence.HasProvenSeal(witness.head):
+		return false, errUnknownGeneration
+	default:
 		conflict, err = findConflict(ctx, tree, selectNearestHead(ctx, tree, witness.head), witness.head)
 		if err == nil {
 			err = a.reportProof(tree.Chain, conflict)

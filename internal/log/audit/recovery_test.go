@@ -127,7 +127,7 @@ func TestRecoveryExcusesNoForkOutsideItsLoss(t *testing.T) {
 			f.ApplyRecovery(plan, "admin")
 		}
 		f.expectProof(f.runAudit(Config{Directory: t.TempDir()}, f.url, fork.url), evidence.KindFork, "contradicts")
-		f.expectProof(f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}), evidence.KindFork, "contradicts")
+		f.expectProof(f.runAuditWithMembers(7, Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(fork.GetHead())}}), evidence.KindFork, "contradicts")
 	}
 }
 
@@ -189,6 +189,27 @@ func TestSourceIsReportedOnceARestoreFromItWouldReplaceTheRoot(t *testing.T) {
 		f.ApplyRecovery(plan, "admin")
 		if o := f.runAudit(config, f.url, backup.url); o.err != nil || hasWarning(o, "replaces the root") != isReported {
 			t.Errorf("error is %v with the events %v, expected a warning: %t", o.err, o.events, isReported)
+		}
+	}
+}
+
+// After a loss of unknown size, the log uses the sizes of the dropped branch again.
+func TestCheckpointFromAfterAnUnknownRecoveryAccusesNobody(t *testing.T) {
+	t.Parallel()
+	f, dropped := newFixture(t), newFixture(t)
+	dropped.issue("payments", 100)
+	plan := f.PlanRecovery(f.Log)
+	plan.LostSize = plan.Kept.Size
+	f.ApplyRecovery(plan, "admin")
+	minority := *f.GetHead()
+	minority.Cosignatures, minority.OriginSignature = minority.Cosignatures[:2], nil
+	for head, expected := range map[*schema.Head]error{f.GetHead(): ErrIncomplete, &minority: nil} {
+		config := Config{Directory: t.TempDir(), HeadPaths: []string{f.writeCheckpoint(head)}}
+		// Two liars and two lagging members may still be on the dropped branch.
+		for _, o := range []outcome{dropped.runAudit(config), dropped.runAuditWithMembers(4, config)} {
+			if expected != nil && !errors.Is(o.err, expected) || errors.Is(o.err, ErrMisbehaviour) || len(selectEvents[*Misbehaviour](o)) > 0 {
+				t.Errorf("with %d cosigners, error is %v with the events %v, expected no misbehaviour", len(head.Cosignatures), o.err, o.events)
+			}
 		}
 	}
 }

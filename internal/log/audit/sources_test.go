@@ -120,7 +120,7 @@ func TestForkWithRotatedKeysFailsTheAudit(t *testing.T) {
 				head.OriginSignature = nil
 			}
 			testutil.RequireNoError(t, fork.GetChain().VerifyHead(&head))
-			o := f.runAudit(Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(&head)}})
+			o := f.runAuditWithMembers(7, Config{Directory: t.TempDir(), HeadPaths: []string{fork.writeCheckpoint(&head)}})
 			if !errors.Is(o.err, test.expected) {
 				t.Errorf("error is %v, expected %v", o.err, test.expected)
 			}

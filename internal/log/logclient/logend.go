@@ -23,6 +23,8 @@ type LogEnd struct {
 	// FreshnessErr matches ErrNotCurrent unless a quorum attests that Tree has every entry that was
 	// committed when the search began. It is nil if the members were skipped.
 	FreshnessErr error
+	// IsGenerationLatest reports that a quorum attests in the generation of Tree's chain, so that no later one has a head.
+	IsGenerationLatest bool
 }
 
 // LogEndOptions configure FindLogEnd.
@@ -64,7 +66,7 @@ func (c *Client) FindLogEnd(ctx context.Context, options LogEndOptions) (*LogEnd
 		}
 		return freshnessErr == nil
 	})
-	return &LogEnd{tree, slices.Concat(sources, members), freshnessErr}, ctx.Err()
+	return &LogEnd{tree, slices.Concat(sources, members), freshnessErr, getAttestedSize(tree.Chain, nonce, members) > 0}, ctx.Err()
 }
 
 // listAttestations returns those of members that are valid in the latest epoch of chain.

@@ -112,3 +112,19 @@ func TestTilesThatScrubFindsSurviveAPowerLoss(t *testing.T) {
 	simulated.Crash()
 	requireIntact(t, openStore(t, simulated))
 }
+
+func TestSizeBeforeGapEndsAtTheFirstMissingBundle(t *testing.T) {
+	t.Parallel()
+	store := installReference(t, memdisk.New(1))
+	if size := store.FindSizeBeforeGap(); size != 0 {
+		t.Errorf("the size without the first bundle is %d, expected 0", size)
+	}
+	for _, tile := range store.NextMissing(math.MaxInt) {
+		if tile.L != BundleLevel || tile.N != 3 {
+			testutil.RequireErrorIs(t, store.Fill(tile, getExpectedTile(tile)), nil)
+		}
+	}
+	if size := store.FindSizeBeforeGap(); size != 3*TileWidth {
+		t.Errorf("the size is %d, expected %d", size, 3*TileWidth)
+	}
+}
