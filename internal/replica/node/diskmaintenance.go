@@ -50,7 +50,9 @@ func (c *diskMaintenance) maintainLog() {
 	c.maintaining = true
 	// New entries are durable in the log's journal. Their compression can wait for a backlog to drain.
 	isIdle := !c.isBusy()
-	compress := isIdle || c.executor.GetSize()-c.compressedSize >= maxUncompressedEntries
+	// The end of a backfill cannot: a recovery waits for it, and the requests of a halted cluster never drain.
+	isBackfillUnsaved := !c.Ledger.Log.IsComplete() && len(c.Ledger.Log.NextMissing(1)) == 0
+	compress := isIdle || isBackfillUnsaved || c.executor.GetSize()-c.compressedSize >= maxUncompressedEntries
 	if compress {
 		c.compressedSize = c.executor.GetSize()
 	}

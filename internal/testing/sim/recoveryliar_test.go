@@ -202,3 +202,24 @@ func TestSignersThatStopVotingDoNotStallTheNewEpoch(t *testing.T) {
 	crashAll(liars...)
 	requireRecovered(t, workload, 0)
 }
+
+// A halted learner is always busy with its own key rotation, and must still make the fetched tiles durable.
+func TestRecoveryWaitsForTheTilesThatTheOnlySurvivorsWithhold(t *testing.T) {
+	cluster, workload := bootForRecovery(t)
+	survivors, learners := cluster.Replicas[:2], cluster.Replicas[2:]
+	workload.FloodRegistrations(learners[0], 600)
+	require(t, cluster.RunFor(3*time.Second))
+	cluster.Lie(survivors, "offer-only-snapshots")
+	restartAsLearners(t, cluster, learners)
+	require(t, cluster.RunFor(15*time.Second))
+	if status := getRecoveryStatus(t, learners[0]); !status.LacksTiles {
+		t.Fatalf("%s has a complete log of %d entries, expected a snapshot", learners[0].Name, status.LogSize)
+	}
+	requireNoPlan(t, cluster, planner.Options{}, planner.LossNotAccepted)
+	cluster.Lie(survivors)
+	require(t, cluster.RunFor(10*time.Second))
+	if plan := recoverCluster(t, cluster, planner.Options{}); plan.AcceptsLoss() {
+		t.Errorf("the plan has the lost size %d, expected no loss", plan.LostSize)
+	}
+	requireRecovered(t, workload, 2)
+}
