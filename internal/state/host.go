@@ -140,9 +140,7 @@ func (t *transaction) retireHostKey(record *host) {
 	t.storeRecord(key, tombstone)
 	t.indexes.addTimer(tombstone.getDeadline(), key)
 	delete(t.cache.authors, record.Key)
-	for _, marked := range record.listMarks() {
-		t.deleteDownLeaf(record, marked)
-	}
+	t.deleteDownLeaves(record)
 }
 
 // loadAuthorHost returns a copy of the host that signed request, and its grant.

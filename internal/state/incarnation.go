@@ -30,12 +30,15 @@ type hostIncarnations struct {
 	MarkIndex int64
 	// Openings is apart from the host's operations, so that no backlog of those delays a return.
 	Openings rateBucket
+	// HasOpened is set by the first incarnation.
+	HasOpened bool
 }
 
 func wireHostIncarnations(c *wire.Codec, h *hostIncarnations) {
 	wire.Uint32(c, &h.LiveCount)
 	wire.Int64(c, &h.MarkIndex)
 	h.Openings.Wire(c)
+	c.Bool(&h.HasOpened)
 }
 
 func (h *hostIncarnations) isDown() bool { return h.LiveCount == 0 && h.MarkIndex != 0 }
@@ -154,7 +157,10 @@ func (t *transaction) planOpenIncarnation(request *VerifiedRequest, o *schema.Op
 		t.storeRecord(processKey, &registry.Reference{Index: record.Index})
 		t.storeRecord(makeIncarnationIDKey(record.ID), &registry.Reference{Index: record.Index})
 		t.setHostLiveness(author, liveCount, 0)
-		author.LastRequestAge = t.seal.Age
+		if !author.HasOpened {
+			t.deleteDownLeaves(author)
+		}
+		author.LastRequestAge, author.HasOpened = t.seal.Age, true
 		t.storeHost(author)
 	}, cmp.Or(checkNoApprovals(request), refusal, t.chargeOpening(author, grant))
 }

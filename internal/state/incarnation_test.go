@@ -524,3 +524,39 @@ func TestIncarnationsNeedStateVersion4AndReplaceSenders(t *testing.T) {
 	h.requireAddresses("web-shop", "10.0.0.2:2", otherAddress)
 	h.requireModelAgrees()
 }
+
+func TestRefusedRequestThatIsWithheldUntilAMarkMovesNothing(t *testing.T) {
+	h, agent := newProcessHarness(t)
+	h.accept(agent.signIssue("db-0", "10.0.0.1:1"))
+	withheld := h.sign("h2", makeIssue("db-0", ""))
+	h.refuse(schema.Conflict, "belongs to host h1", withheld)
+	agent.kill()
+	h.refuse(schema.Superseded, "sequence number", withheld)
+	h.accept(h.sign("h1", makeIssue("cron", ""))) // only the mark of the registration remains
+	h.refuse(schema.Superseded, "sequence number", withheld)
+	h.requireRevoked()
+	h.accept(h.sign("h2", makeIssue("db-0", "")))
+}
+
+func TestVersion3MarksDoNotMakeARunningHostDown(t *testing.T) {
+	h := newServingHarness(t, useVersion3)
+	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signAsSender(firstProgram, "b", "10.0.0.1:2"), h.signAsSender(secondProgram, "c", "10.0.0.1:3"))
+	h.markDown("h1")
+	h.markSenderDown(firstProgram)
+	parameters := *h.getView().Parameters()
+	parameters.StateVersion = 4
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+	requireEqual(t, "down count after the raise", h.getView().CountDownHosts(), 2)
+
+	agent := h.startProcess("h1", "agent")
+	h.accept(agent.signRegister("a", "10.0.0.1:1"))
+	h.markSenderDown(secondProgram)
+	requireEqual(t, "down count while the agent runs", h.getView().CountDownHosts(), 0)
+	agent.kill()
+	requireEqual(t, "down count after its mark", h.getView().CountDownHosts(), 1)
+	h.accept(h.sign("h1", makeIssue("cron", "")))
+	requireEqual(t, "down count after a command", h.getView().CountDownHosts(), 0)
+	h.refuse(schema.Conflict, "belongs to host h1", h.sign("h2", makeIssue("cron", "")))
+	h.accept(h.sign("h2", makeIssue("b", "")))
+	h.requireModelAgrees()
+}

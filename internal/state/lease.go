@@ -20,9 +20,11 @@ type leaseRequest struct {
 	options     *schema.EndpointOptions
 	// standbys are those that state version 3 keeps.
 	standbys standbyList
-	// isMove is set if the request takes target from a host that is down.
-	isMove bool
+	// moveMark is 0, unless the request takes target from a host that the entry at that index has marked down.
+	moveMark int64
 }
+
+func (r *leaseRequest) isMove() bool { return r.moveMark != 0 }
 
 // planLease plans an Issue or a Register.
 func (t *transaction) planLease(request *VerifiedRequest, target *instance, id schema.IncarnationID, address string, options *schema.EndpointOptions) (effect, *schema.Refusal) {
@@ -40,7 +42,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, id s
 	if refusal != nil {
 		return nil, refusal
 	}
-	r := &leaseRequest{request, target, host, grant, incarnation, address, options, t.chooseStandbys(target, host, address, options), t.canMove(target, host)}
+	r := &leaseRequest{request, target, host, grant, incarnation, address, options, t.chooseStandbys(target, host, address, options), t.findMoveMark(target, host)}
 	if refusal := cmp.Or(t.checkLease(r), t.chargeHost(host, grant)); refusal != nil {
 		return nil, refusal
 	}
@@ -62,13 +64,15 @@ func (t *transaction) changesEndpoint(r *leaseRequest) bool {
 func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 	target, host, grant := r.target, r.host, r.grant
 	var moveRefusal *schema.Refusal
-	if r.isMove { // the revocations count as releases, or two hosts could fill the CRL
-		moveRefusal = t.chargeReleasedCertificates(host, grant, target)
+	if r.isMove() {
+		// A request from before the mark was refused, and a liar may have kept it. The revocations count
+		// as releases, or two hosts could fill the CRL.
+		moveRefusal = cmp.Or(checkSequence(r.VerifiedRequest, computeMaxSequenceBefore(r.moveMark), "instance", &target.Name), t.chargeReleasedCertificates(host, grant, target))
 		target = new(*target)
 		target.Host, target.Certificates, target.Registrations = "", nil, immutableList[registrationLease]{}
 	}
 	refusal := cmp.Or(checkNoApprovals(r.VerifiedRequest), grant.checkName(host, target.Name), grant.checkAddress(r.address), grant.checkAliases(r.options),
-		t.checkInstance(r.VerifiedRequest, target, host, r.isMove || t.changesEndpoint(r)), host.checkSenderLimit(target, r.options, r.standbys))
+		t.checkInstance(r.VerifiedRequest, target, host, r.isMove() || t.changesEndpoint(r)), host.checkSenderLimit(target, r.options, r.standbys))
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
 	}
@@ -84,7 +88,7 @@ func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 
 func (t *transaction) extendLease(r *leaseRequest) {
 	target, host := r.target, r.host
-	if r.isMove {
+	if r.isMove() {
 		t.evictHolder(target)
 	}
 	if target.Host == "" {

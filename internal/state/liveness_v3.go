@@ -115,9 +115,10 @@ func (h *host) listMarks() []sender {
 	return append([]sender{{DownIndex: h.DownIndex}}, h.listSenders()...)
 }
 
-// storeDownLeaf tells a sender that is marked down so, through its name syncs.
+// storeDownLeaf tells a sender that is marked down so, through its name syncs. From the host's first incarnation on,
+// which clears no mark of a sender, only its incarnations say whether it is down.
 func (t *transaction) storeDownLeaf(record *host, marked sender) {
-	if marked.DownIndex != 0 && !record.Revoked {
+	if marked.DownIndex != 0 && !record.Revoked && !record.HasOpened {
 		t.storeEndpoint(&schema.Endpoint{InstanceName: nametrie.GetDownSenderName(record.Key, marked.ID), Address: record.Name, Datacenter: record.Datacenter})
 	}
 }
@@ -125,6 +126,12 @@ func (t *transaction) storeDownLeaf(record *host, marked sender) {
 func (t *transaction) deleteDownLeaf(record *host, marked sender) {
 	if marked.DownIndex != 0 {
 		t.names.Delete(nametrie.Key(nametrie.GetDownSenderName(record.Key, marked.ID)))
+	}
+}
+
+func (t *transaction) deleteDownLeaves(record *host) {
+	for _, marked := range record.listMarks() {
+		t.deleteDownLeaf(record, marked)
 	}
 }
 

@@ -3,22 +3,30 @@ package state
 import (
 	"time"
 
-	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/schema"
 )
 
 // An instance moves when another host requests it while its holder is down. See journal/instance-moves.md.
 
-// canMove reports whether author may take target from another host.
-func (t *transaction) canMove(target *instance, author *host) bool {
+// findMoveMark returns the log index of the mark that lets author take target from another host, or 0 if none does.
+func (t *transaction) findMoveMark(target *instance, author *host) int64 {
 	if !t.rules.HasIncarnations || target.Host == "" || target.Host == author.Name {
-		return false
+		return 0
 	}
 	holder, _ := loadHost(t.records, target.Host)
-	if holder.LiveCount > 0 || holder.hasLiveSender() {
-		return false
+	switch leases := target.Registrations.listElements(); {
+	case holder.LiveCount > 0 || holder.hasLiveSender():
+		return 0
+	case holder.isDown():
+		return holder.MarkIndex
+	case len(leases) > 0:
+		registrant, _ := loadIncarnation(t.records, leases[0].Index)
+		return registrant.EndIndex
+	case target.IsHostDown: // the endpoint is of state version 3
+		return holder.getDownIndex(target.Options.Sender)
+	default:
+		return 0
 	}
-	return holder.isDown() || holder.hasMarkedSender() || t.hasRegistration(target, registry.Down, nil)
 }
 
 // evictHolder ends the lease of target, and revokes its certificates, since the holder may only be cut off.

@@ -209,10 +209,6 @@ func (h *host) hasLiveSender() bool {
 	return h.isExpected() || slices.ContainsFunc(h.listSenders(), func(s sender) bool { return s.DownIndex == 0 })
 }
 
-func (h *host) hasMarkedSender() bool {
-	return slices.ContainsFunc(h.listMarks(), func(s sender) bool { return s.DownIndex != 0 })
-}
-
 func refuseSenderVersion() *schema.Refusal {
 	return schema.Refuse(schema.Conflict, "a sender ID needs state version 3")
 }

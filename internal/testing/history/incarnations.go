@@ -112,6 +112,7 @@ func (m *incarnationModel) openIncarnation(r *request, author *host) {
 		opened = m.addIncarnation(author, r.subject)
 	}
 	delete(m.incarnationsByID, opened.id)
+	author.hasOpened = true
 	opened.id, opened.rank, opened.isDown, author.markIndex = r.index, min(cmp.Or(r.rank, r.index), r.index), false, 0
 	m.incarnationsByID[r.index], m.queued = opened, append(m.queued, opened)
 }

@@ -33,6 +33,7 @@ type host struct {
 	// incarnations is by process. markIndex is that of the last mark of one, unless the host has run since.
 	incarnations map[string]*incarnation
 	markIndex    int64
+	hasOpened    bool
 	// instances holds every instance that the host has ever held.
 	instances map[instanceName]bool
 }

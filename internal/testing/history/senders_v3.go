@@ -137,7 +137,9 @@ func (m *nameModel) markHostsDown(r *request, age int64, quorum int) {
 
 func (m *nameModel) listDownLeaves() (leaves []trieLeaf) {
 	for key, h := range m.hosts {
-		m.pruneSenders(h)
+		if m.pruneSenders(h); h.hasOpened {
+			continue
+		}
 		for id, marked := range h.senders {
 			if marked.downIndex != 0 {
 				leaves = append(leaves, newTrieLeaf(instanceName{"_down", hex.EncodeToString(key[:16]) + "-" + id}, h.name, h.datacenter))
