@@ -48,6 +48,7 @@ type Detector struct {
 	config  Config
 	tracker tracker
 	polling
+	isolation
 	updating
 	transfer  deadlineTransfer
 	forwarder *heartbeat.Forwarder
@@ -69,6 +70,7 @@ type Detector struct {
 func Start(config Config) *Detector {
 	d := &Detector{config: config, polling: newPolling(), peerLimits: PeerLimits{}}
 	d.tracker.hosts, d.transfer.reportedAt = map[schema.PublicKey]*trackedHost{}, map[schema.MemberID]time.Duration{}
+	d.connectedAt = map[schema.MemberID]time.Duration{}
 	d.forwarder = heartbeat.NewForwarder(config.Scheduler, d.sendColumn)
 	sched.Every(config.Scheduler, tickInterval, d.runTick)
 	return d
@@ -105,7 +107,7 @@ type Stats struct {
 	ExpectedHosts, SuspectedHosts int
 	// Heartbeats counts the valid ones since the start, copies included.
 	Heartbeats uint64
-	// IsAbstaining is set while the member would vote against no process.
+	// IsAbstaining is set while the member would vote against no process that has just become silent.
 	IsAbstaining bool
 }
 
@@ -158,6 +160,8 @@ func (d *Detector) receiveAsVoter(now time.Duration, from schema.MemberID, messa
 	switch message := message.(type) {
 	case *Suspicion:
 		d.suspicions[from] = receivedSuspicion{*message, now}
+	case *Connectivity:
+		d.connectedAt[from] = now
 	case *PollRequest:
 		if reply := d.answerPoll(message); reply != nil {
 			d.config.Send(from, Messages.Marshal(reply))
@@ -194,9 +198,7 @@ func (d *Detector) runTick() {
 	if now-d.activeAt > maxInterruption && len(d.tracker.hosts) > 0 {
 		d.tracker.restartObservation(now)
 	}
-	if d.tracker.checkIsolation(now) {
-		d.isolatedUntil = now + heartbeat.Timeout
-	}
+	d.updateIsolation(now)
 	if !d.config.IsInQuorum() {
 		return
 	}
@@ -207,10 +209,7 @@ func (d *Detector) runTick() {
 	}
 	d.updateTracker()
 	d.transferDeadlines(now)
-	var silent schema.IndexSet
-	if !d.isAbstaining(now) {
-		silent = d.tracker.listSilent(now)
-	}
+	silent := d.tracker.listSilent(now - d.getExtraTimeout(now))
 	d.announceSuspects(now, silent)
 	d.closePolls(now)
 	d.startPolls(now, silent)

@@ -40,7 +40,7 @@ func newFixture() *fixture {
 		Scheduler: f.clock, Random: random, GetView: func() *state.View { return new(state.View) },
 		GetSigningKey: func() ed25519.PrivateKey { return f.signingKey }, Send: func(schema.MemberID, []byte) {},
 	}}
-	f.tracker.hosts = map[schema.PublicKey]*trackedHost{}
+	f.tracker.hosts, f.connectedAt = map[schema.PublicKey]*trackedHost{}, map[schema.MemberID]time.Duration{}
 	f.rotate("first")
 	f.known, f.trackedSize = f.membership, 100
 	f.apply(state.IncarnationChange{ID: testID, HostKey: schema.PublicKeyOf(f.hostKey)})

@@ -18,8 +18,14 @@ const (
 // Messages is the codec of the payloads between Detectors.
 var Messages = wire.NewUnion(map[uint8]wire.Message{
 	1: &Suspicion{}, 2: &PollRequest{}, 3: &PollReply{}, 4: &DeadlineRequest{}, 5: &DeadlineReport{},
-	6: &heartbeat.Column{}, 7: &heartbeat.ColumnAcks{},
+	6: &heartbeat.Column{}, 7: &heartbeat.ColumnAcks{}, 8: &Connectivity{},
 })
+
+// A Connectivity says that the sender hears enough hosts.
+type Connectivity struct{}
+
+// Wire implements wire.Message.
+func (*Connectivity) Wire(*wire.Codec) {}
 
 // A Suspicion lists the incarnations that were silent at the sender when it created Nonce.
 type Suspicion struct {

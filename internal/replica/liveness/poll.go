@@ -32,8 +32,6 @@ type polling struct {
 	// nonces has the creation time of each recent nonce of this member.
 	nonces map[schema.Hash]time.Duration
 	polls  []*openPoll
-	// isolatedUntil is a timeout after this member last heard too few hosts.
-	isolatedUntil time.Duration
 }
 
 type receivedSuspicion struct {
@@ -49,18 +47,6 @@ type openPoll struct {
 
 func newPolling() polling {
 	return polling{suspicions: map[schema.MemberID]receivedSuspicion{}, nonces: map[schema.Hash]time.Duration{}}
-}
-
-// isAbstaining reports whether the whole cluster may be cut off from the hosts. Liars can withhold heartbeats from
-// f members, so one that hears too few believes f+1 others that hear enough.
-func (d *Detector) isAbstaining(now time.Duration) bool {
-	connectedCount := 0
-	for _, received := range d.suspicions {
-		if !received.WasIsolated {
-			connectedCount++
-		}
-	}
-	return now < d.isolatedUntil && connectedCount <= d.membership.MaxFaulty()
 }
 
 func (d *Detector) announceSuspects(now time.Duration, silent schema.IndexSet) {
@@ -129,10 +115,10 @@ func countSuspicions(suspects []schema.IndexSet, index uint32) (count int) {
 // such a nonce, or if the poll covers incarnations that the tracker may lack.
 func (d *Detector) answerPoll(request *PollRequest) *PollReply {
 	ownPosition := slices.IndexFunc(request.Nonces, func(nonce schema.Hash) bool { _, isOwn := d.nonces[nonce]; return isOwn })
-	if ownPosition < 0 || request.Epoch != d.membership.Epoch || request.LogSize > d.trackedSize || d.isAbstaining(d.config.Scheduler.Now()) {
+	if ownPosition < 0 || request.Epoch != d.membership.Epoch || request.LogSize > d.trackedSize {
 		return nil
 	}
-	silentAt, poll := d.nonces[request.Nonces[ownPosition]], request.GetPoll()
+	silentAt, poll := d.nonces[request.Nonces[ownPosition]]-d.getExtraTimeout(d.config.Scheduler.Now()), request.GetPoll()
 	reply := &PollReply{poll.Digest(), schema.SilenceVote{Member: d.self, Age: d.config.GetView().Seal().Age, Bitmap: make([]byte, (poll.Indexes.Len()+7)/8)}}
 	for position, index := range poll.Indexes.All() {
 		if s := d.tracker.findSlot(index); s != nil && int64(s.id) < poll.LogSize && s.isSilentAt(silentAt) {

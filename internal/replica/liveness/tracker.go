@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// If fewer than one in minHeardRatio of the hosts were heard in the last half of the timeout, the fault is
+	// If fewer than one in minHeardRatio of the hosts were heard in the last hearingWindow, the fault is
 	// taken to be the cluster's or its network's. While some are heard, that holds only for maxPartialIsolation,
 	// since a fleet may really have shrunk.
 	minHeardRatio       = 4
@@ -203,7 +203,7 @@ func (t *tracker) listSilent(now time.Duration) (silent schema.IndexSet) {
 func (t *tracker) checkIsolation(now time.Duration) bool {
 	heardCount := 0
 	for _, host := range t.hosts { // the result does not depend on the order
-		if now-host.activeAt < heartbeat.Timeout/2 {
+		if now-host.activeAt < hearingWindow {
 			if heardCount++; heardCount*minHeardRatio >= len(t.hosts) {
 				break
 			}

@@ -39,6 +39,10 @@ var auxiliaryBehaviours = map[string]*behaviour{
 		summary: "send heartbeats to just enough members for a quorum",
 		onSend:  joinHooks(forLiveness((*Liar).withholdColumn), forMessage((*Liar).withholdNonces)),
 	},
+	"rotate-heartbeats": {
+		summary: "send heartbeats to just enough members for a quorum, and to other ones every 11 s",
+		onSend:  forLiveness((*Liar).withholdColumnInTurn),
+	},
 	"strip-heartbeats": {
 		summary: "forward heartbeats altered, or not at all",
 		onSend:  joinHooks(forLiveness((*Liar).alterColumn), forMessage((*Liar).stripNonces)),

@@ -31,7 +31,7 @@ func forLiveness[T wire.Message](hook func(*Liar, *packet, T) bool) packetHook {
 	})
 }
 
-// dropVotes drops every suspicion, poll, vote and deadline.
+// dropVotes drops every message of the detectors but heartbeats and their acknowledgements.
 var dropVotes = joinHooks(dropMessage[*peermsg.LivenessV3], forLiveness(func(_ *Liar, p *packet, message wire.Message) bool {
 	switch message.(type) {
 	case *heartbeat.Column, *heartbeat.ColumnAcks:
@@ -41,14 +41,22 @@ var dropVotes = joinHooks(dropMessage[*peermsg.LivenessV3], forLiveness(func(_ *
 	}
 }))
 
-// isSpareMember reports whether a quorum exists without the honest member peer.
-func (l *Liar) isSpareMember(peer schema.MemberID) bool {
-	return slices.Index(l.listHonestMembers(), peer) >= l.getMembership().Quorum()-1-len(l.plan.Accomplices)
+// isSpareMember reports whether a quorum exists without the honest member peer. Each turn spares the next ones.
+func (l *Liar) isSpareMember(peer schema.MemberID, turn int) bool {
+	honest, neededCount := l.listHonestMembers(), l.getMembership().Quorum()-1-len(l.plan.Accomplices)
+	index := slices.Index(honest, peer)
+	return index >= 0 && (index+turn*(len(honest)-neededCount))%len(honest) >= neededCount
 }
 
 // withholdColumn keeps heartbeats from as many honest members as a quorum can spare.
 func (l *Liar) withholdColumn(p *packet, _ *heartbeat.Column) bool {
-	return l.isSpareMember(p.peer) && p.drop()
+	return l.isSpareMember(p.peer, 0) && p.drop()
+}
+
+// withholdColumnInTurn is withholdColumn for other members in each turn. A turn is long enough for them to hear no host.
+func (l *Liar) withholdColumnInTurn(p *packet, _ *heartbeat.Column) bool {
+	const turnSeconds = 11
+	return l.isSpareMember(p.peer, int(l.config.Scheduler.WallTime().Unix()/turnSeconds)) && p.drop()
 }
 
 // alterColumn invalidates every row.
@@ -83,10 +91,12 @@ func (l *Liar) signAccusation(pollDigest schema.Hash, maxLength int) *liveness.P
 	return &liveness.PollReply{PollDigest: pollDigest, Vote: vote}
 }
 
-// accuseIncarnations answers each suspicion with one of all indexes, and each poll with a vote against all of it.
+// accuseIncarnations claims to hear enough hosts, answers each suspicion with one of all indexes, and each poll with a vote against all of it.
 func (l *Liar) accuseIncarnations(p *packet, message wire.Message) bool {
 	var answer wire.Message
 	switch message := message.(type) {
+	case *liveness.Connectivity:
+		answer = message
 	case *liveness.Suspicion:
 		answer = &liveness.Suspicion{Indexes: schema.IndexSet{{Count: liveness.MaxSuspects}}}
 	case *liveness.PollRequest:

@@ -13,7 +13,7 @@ import (
 
 // withholdNonces keeps each round with heartbeats from as many honest members as a quorum can spare.
 func (l *Liar) withholdNonces(p *packet, request *names.PeerMessage) bool {
-	return len(request.Preimages) > 0 && l.isSpareMember(p.peer) && p.drop()
+	return len(request.Preimages) > 0 && l.isSpareMember(p.peer, 0) && p.drop()
 }
 
 // stripNonces asks for attestations without the heartbeats, or with one of them altered.

@@ -309,3 +309,41 @@ func TestCutOf12SecondsMarksNoProcess(t *testing.T) {
 	}
 	requireNeverMarked(t, cluster, agents...)
 }
+
+func TestLiarsThatWithholdHeartbeatsFromEachMemberInTurnKeepNoDeadHost(t *testing.T) {
+	cluster, agents := bootAgents(t, schema.LatestStateVersion, 2)
+	cluster.Lie(cluster.Replicas[:2], "rotate-heartbeats", "shield-hosts")
+	for range 3 { // each at another phase of the rotation
+		require(t, cluster.RunFor(25*time.Second))
+		agents[0].IsCutOff = true
+		waitForMembers(t, cluster, withdrawalTimeout, agents[1])
+		agents[0].IsCutOff = false
+		waitForMembers(t, cluster, 10*time.Second, agents...)
+	}
+	requireNeverMarked(t, cluster, agents[1])
+	if cluster.Replicas[0].CountLies("rotate-heartbeats")+cluster.Replicas[1].CountLies("rotate-heartbeats") == 0 {
+		t.Error("no liar has used rotate-heartbeats")
+	}
+}
+
+// The members hear no host between two runs. Without marks, the host would reach its limit of processes and stay there.
+func TestShortLivedProgramsOfTheOnlyHostAreMarked(t *testing.T) {
+	cluster, _ := bootAgents(t, schema.LatestStateVersion, 0)
+	host, err := cluster.EnrolHost("h0", "web", cluster.Replicas[:2]...)
+	require(t, err)
+	for range 12 {
+		program := host.StartProcess("", map[string]string{"job": ""})
+		require(t, program.WaitUntilRegistered())
+		program.Crash()
+		require(t, cluster.RunFor(time.Minute))
+	}
+	liveCount := 0
+	for _, change := range cluster.Replicas[6].Node.CommittedView().ListIncarnationChanges(nil) {
+		if change.ID != 0 {
+			liveCount++
+		}
+	}
+	if liveCount != 10 {
+		t.Errorf("%d incarnations are live, expected those of the last 10 minutes", liveCount)
+	}
+}
