@@ -3,6 +3,7 @@
 package workloads
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -39,6 +40,7 @@ func TestIncarnations(t *testing.T) {
 		"AgentDoesNotReleaseWhatAProgramHasTaken":    testAgentDoesNotReleaseWhatAProgramHasTaken,
 		"FailedRestartRestoresTheAddressAndThePorts": testFailedRestartRestoresTheAddressAndThePorts,
 		"OriginalKeepsItsEndpointsAfterAClone":       testOriginalKeepsItsEndpointsAfterAClone,
+		"ProgramRemovesTheEndpointOfACommand":        testProgramRemovesTheEndpointOfACommand,
 		"KilledRelayLeavesTheLog":                    testKilledRelayLeavesTheLog,
 		"ExhaustedReleaseQuotaDelaysNoWithdrawal":    testExhaustedReleaseQuotaDelaysNoWithdrawal,
 	} {
@@ -242,6 +244,33 @@ func testOriginalKeepsItsEndpointsAfterAClone(t *testing.T, cluster *harness.Clu
 	waitForAddresses(t, "cloned.svc", "192.0.2.1", anchorAddress)
 	if operations := original.listOperations(); slices.Contains(operations, fmt.Sprintf("%T", new(schema.Release))) {
 		t.Errorf("the host has logged %v, expected no release", operations)
+	}
+}
+
+// An identity that starts from a stored credential has no registration until its renewal.
+func testProgramRemovesTheEndpointOfACommand(t *testing.T, cluster *harness.Cluster) {
+	h, name := joinHost(t, cluster, "stored", "dc1"), schema.InstanceName{Service: "stored", Instance: "a"}
+	var stored *client.Credential
+	startProgram := func() *client.Client {
+		settings, err := hostconfig.Load(h.getPath("septet.toml"))
+		harness.Check(t, err)
+		program, err := client.New(settings)
+		harness.Check(t, err)
+		t.Cleanup(program.Close)
+		identity, err := program.NewIdentity(client.IdentityConfig{Name: name, Stored: stored})
+		harness.Check(t, err)
+		stored, err = identity.WaitForCredential(harness.NewContext(t))
+		harness.Check(t, err)
+		return program
+	}
+	startProgram().Close()
+	for _, removeEndpoint := range []func(*client.Client, context.Context, schema.InstanceName) (*schema.Receipt, error){(*client.Client).Deregister, (*client.Client).Release} {
+		h.runSeptet("name", "register", "stored", "--instance", "a", "--address", "192.0.2.1:80").Expect(0)
+		waitForAddresses(t, "stored.svc", "192.0.2.1")
+		_, err := removeEndpoint(startProgram(), harness.NewContext(t), name)
+		harness.Check(t, err)
+		h.runSeptet("name", "lookup", "stored").Expect(exitNotFound)
+		waitForAddresses(t, "stored.svc")
 	}
 }
 

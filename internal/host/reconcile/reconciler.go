@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - Every method and callback runs on the Scheduler's loop, and no map order decides anything.
-//   - A request names the process's own incarnation, and so changes no registration of another live process.
+//   - A request names the process's own incarnation, and so changes no registration of another live process. See request.isCommand for the exception.
 //   - A process adopts only an incarnation of an older process, or its own, so two processes never take turns.
 //   - An incarnation that is marked down is adopted only after its outdated endpoints are withdrawn, or after withdrawalTimeout.
 //   - A change of one instance does no work for the others. Withdrawals, registrations and releases have separate
@@ -146,7 +146,7 @@ func (r *Reconciler) Unhold(name schema.InstanceName, owner Owner) {
 	}
 }
 
-// SetEndpoint makes endpoint the desired one of name. Nil also removes an endpoint of a command or of an ended process.
+// SetEndpoint makes endpoint the desired one of name. Nil also removes that of an ended process, and a command's if this one has a registration.
 func (r *Reconciler) SetEndpoint(name schema.InstanceName, endpoint *Endpoint) {
 	rec := r.ensureRecord(name)
 	rec.isForced = rec.isForced || endpoint == nil

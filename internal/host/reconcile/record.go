@@ -67,6 +67,9 @@ type request struct {
 	// endpoint is what the log holds after it, if setsEndpoint is set. An Issue without an address keeps the endpoint.
 	endpoint     *Endpoint
 	setsEndpoint bool
+	// isCommand is set for a program's removal while the process neither has nor wants a registration. That can only concern
+	// the endpoint of another author, so it names no incarnation.
+	isCommand bool
 }
 
 func isEqual(first, second *Endpoint) bool {
@@ -169,7 +172,7 @@ func (r *Reconciler) finishRequest(rec *record, q *request, receipt *schema.Rece
 	if isLatest {
 		rec.isUncertain, rec.isForced = false, false
 	}
-	if receipt.Index >= rec.committedSize {
+	if receipt.Index >= rec.committedSize && !q.isCommand {
 		rec.isRegistered = true
 		if q.setsEndpoint {
 			rec.committed, rec.committedSize, rec.committedAt = q.endpoint, receipt.Index+1, r.Now()

@@ -209,7 +209,10 @@ func (c *call) submitOperation() {
 		}
 		operation := c.getOperation()
 		endpoint, setsEndpoint := copyOperation(operation).getEffect()
-		c.rec.beginRequest(q, endpoint, setsEndpoint)
+		q.isCommand = setsEndpoint && endpoint == nil && !c.rec.isRegistered && !c.rec.isUncertain && c.rec.desired == nil
+		if c.rec.beginRequest(q, endpoint, setsEndpoint); q.isCommand {
+			return operation
+		}
 		return c.bindOperation(operation)
 	}, func(receipt *schema.Receipt, err error) {
 		c.finishRequest(c.rec, q, receipt)
