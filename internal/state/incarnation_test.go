@@ -560,3 +560,31 @@ func TestVersion3MarksDoNotMakeARunningHostDown(t *testing.T) {
 	h.accept(h.sign("h2", makeIssue("b", "")))
 	h.requireModelAgrees()
 }
+
+func TestIneffectiveRemovalIsChargedForTheRegistrationsThatItReads(t *testing.T) {
+	const processCount, requestCount = 600, 200
+	for name, signRemoval := range map[string]func(*testProcess, string) *schema.Request{"deregister": (*testProcess).signDeregister, "release": (*testProcess).signRelease} {
+		t.Run(name, func(t *testing.T) {
+			h, grant := newServingHarness(t), makeGrant("web-*")
+			grant.OperationsPerMinute = 60_000
+			h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+			var openings, issues []*schema.Request
+			for number := range processCount {
+				openings = append(openings, h.sign("h1", &schema.OpenIncarnation{Process: fmt.Sprint("program-", number)}))
+			}
+			firstID := schema.IncarnationID(h.accept(openings...))
+			for number := range schema.IncarnationID(processCount) {
+				issues = append(issues, (&testProcess{harness: h, host: "h1", id: firstID + number}).signIssue("a", ""))
+			}
+			h.accept(issues...)
+			stranger := h.startProcess("h1", "stranger")
+			for range requestCount {
+				if refusal := h.execute(signRemoval(stranger, "a"))[0].Refusal; refusal != nil {
+					requireEqual(t, "code of the refusal", refusal.Code, schema.Overloaded)
+					return
+				}
+			}
+			t.Errorf("%d requests have each read %d registrations, expected a refusal", requestCount, processCount)
+		})
+	}
+}

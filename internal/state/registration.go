@@ -161,6 +161,8 @@ func (t *transaction) withdrawRegistration(target *instance, owner *host, incarn
 	leases, isForeign := slices.Clone(target.Registrations.listElements()), target.hasForeignEndpoint(incarnation)
 	if position := target.findRegistration(incarnation); position >= 0 && leases[position].hasAddress() {
 		t.storeRegistration(target, &leases[position], "", nil)
+	} else {
+		t.chargeRegistrationReads(target)
 	}
 	t.setRegistrations(target, owner, t.deleteRegistrations(target, leases, incarnation, func(lease registrationLease) bool {
 		return lease.Index != incarnation.Index && t.getStatus(lease) == registry.Down
@@ -168,6 +170,12 @@ func (t *transaction) withdrawRegistration(target *instance, owner *host, incarn
 	if !target.hasRegisteredAddress() && !isForeign {
 		t.withdrawEndpoint(target)
 	}
+}
+
+// chargeRegistrationReads counts each registration of target as a rewritten leaf, for a removal that finds nothing of its author.
+// Every other request that reads many takes a token of the host's allowance, or undoes one that has.
+func (t *transaction) chargeRegistrationReads(target *instance) {
+	t.rewrittenLeafCount += len(target.Registrations.listElements())
 }
 
 // dropRegistrations deletes those of target for which isDeleted holds, and updates its endpoint. Requester may be nil.

@@ -28,6 +28,9 @@ func (t *transaction) planRelease(request *VerifiedRequest, target *instance, id
 	return func() {
 		t.storeHost(r.host)
 		if r.incarnation != nil {
+			if target.findRegistration(r.incarnation) < 0 {
+				t.chargeRegistrationReads(target)
+			}
 			t.dropRegistrations(target, r.incarnation, func(lease registrationLease) bool { return lease.Index == r.incarnation.Index })
 		}
 		if keepsLease {
