@@ -230,3 +230,43 @@ func TestEndpointsSurviveTheRaiseToVersion4AndDeadOnesLeave(t *testing.T) {
 	program.Crash()
 	waitForMembers(t, cluster, withdrawalTimeout, agents[1:]...)
 }
+
+func TestNamesConvergeAfterARecoveryHasLostIncarnations(t *testing.T) {
+	t.Parallel()
+	for _, keptVersion := range []uint16{3, schema.LatestStateVersion} {
+		t.Run(fmt.Sprint("version ", keptVersion), func(t *testing.T) {
+			cluster, agents := bootAgents(t, keptVersion, 4)
+			changed, restarted, dead, taker := agents[0], agents[1], agents[2], agents[3]
+			changed.SetAddress("removed", "10.0.0.2:1", false)
+			require(t, changed.WaitUntilRegistered())
+			require(t, cluster.RunFor(3*time.Second))
+			restoreBackup := createLogBackup(t, cluster.Replicas[0])
+
+			parameters := cluster.Genesis.Parameters
+			parameters.StateVersion = schema.LatestStateVersion
+			require(t, taker.Administer(&schema.SetParameters{Parameters: parameters}))
+			changed.RemoveInstance("removed")
+			changed.SetAddress(changed.Name, "10.0.0.2:2", false)
+			changed.StartProcess("", map[string]string{"program": "10.0.0.2:3"})
+			restarted.Crash()
+			restarted.StartProcess("agent", map[string]string{restarted.Name: "10.0.0.2:4"})
+			dead.Crash()
+			taker.SetAddress(dead.Name, "10.0.0.2:5", false)
+			expected := map[string]string{changed.Name: "10.0.0.2:2", "program": "10.0.0.2:3", restarted.Name: "10.0.0.2:4", dead.Name: "10.0.0.2:5", taker.Name: agentAddress}
+			isConverged := func() bool { return maps.Equal(listMembers(cluster), expected) }
+			require(t, cluster.RunUntil(2*time.Minute, "the names have converged", isConverged))
+
+			restoreBackup(cluster.Replicas...)
+			recoverCluster(t, cluster, acceptLoss())
+			require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
+			if err := cluster.RunUntil(2*time.Minute, "the names have converged again", isConverged); err != nil {
+				t.Fatalf("the members are %v, expected %v: %v", listMembers(cluster), expected, err)
+			}
+			for end := cluster.Now() + withdrawalTimeout; cluster.Now() < end; require(t, cluster.RunFor(250*time.Millisecond)) {
+				if !isConverged() {
+					t.Fatalf("at %v the members are %v, expected %v", cluster.Now(), listMembers(cluster), expected)
+				}
+			}
+		})
+	}
+}
