@@ -22,7 +22,7 @@ func (h *Host) startReconciler(config *Config) {
 	h.Endpoints = reconcile.New(reconcile.Config{
 		Env: h.Env, Cluster: endpointCluster{h}, GenesisHash: config.GenesisHash, Process: config.Process, Entropy: config.Entropy,
 	})
-	h.Trust.Losses.Subscribe(func(trust.Loss) { h.Endpoints.DiscardCommittedState() })
+	h.Trust.Losses.Subscribe(func(loss trust.Loss) { h.Endpoints.ObserveLoss(loss.ContainsHead) })
 	h.Submitter.HostKeyChanges.Subscribe(func(ed25519.PrivateKey) { h.Endpoints.DiscardCommittedState() })
 	h.Submitter.Commits.Subscribe(func(result *submit.Result) {
 		if result.IsByHost && result.Signers == nil {

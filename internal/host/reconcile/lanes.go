@@ -159,8 +159,8 @@ func (r *Reconciler) startJob(rec *record, l *lane) {
 	rec.job = job
 	l.runningCount++
 	call := job.WithTimeout(r.computeTimeout(rec.failureCount))
-	r.Cluster.Execute(call, 0, func(*schema.Head) schema.Operation {
-		rec.beginRequest(q, target, true)
+	r.Cluster.Execute(call, 0, func(head *schema.Head) schema.Operation {
+		rec.beginRequest(q, head, target, true)
 		return r.bindOperation(operation)
 	}, func(receipt *schema.Receipt, err error) {
 		call.Close()

@@ -208,7 +208,21 @@ func (r *Reconciler) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(r.Random.Int64N(int64(limit)))
 }
 
-// DiscardCommittedState makes the Reconciler read the log again. Call it after a recovery and after a change of the host key.
+// ObserveLoss follows a recovery, which has dropped the heads for which isLost holds. A call with an unknown outcome that
+// was signed under one of those has no effect, and the log may lack the requests before it too.
+func (r *Reconciler) ObserveLoss(isLost func(*schema.Head) bool) {
+	for _, rec := range r.listRecords() {
+		if rec.intent != intentCalled || rec.signedHead == nil || !isLost(rec.signedHead) {
+			continue
+		}
+		if rec.intent = intentPublish; rec.owner == nil && rec.desired == nil && !rec.isRegistered {
+			r.deleteRecord(rec) // The listing has any registration whose release is lost.
+		}
+	}
+	r.DiscardCommittedState()
+}
+
+// DiscardCommittedState makes the Reconciler read the log again. Call it after a change of the host key.
 func (r *Reconciler) DiscardCommittedState() {
 	for _, rec := range r.records {
 		rec.isUncertain = rec.isUncertain || rec.isRegistered

@@ -175,6 +175,34 @@ func TestRecoveryRepeatsOnlyWhatWasLost(t *testing.T) {
 	}
 }
 
+func TestCallWithAnUnknownOutcomeIsUndoneOnlyIfARecoveryHasLostIt(t *testing.T) {
+	m := newModel(t)
+	r := m.startProcess("")
+	sendCalls := func(isOutcomeKnown bool, operations ...schema.Operation) {
+		t.Helper()
+		m.isLosingReceipts = !isOutcomeKnown
+		for _, operation := range operations {
+			if err := m.sendCall(r, operation); (err == nil) != isOutcomeKnown {
+				t.Fatalf("%T has returned %v, expected a known outcome: %t", operation, err, isOutcomeKnown)
+			}
+		}
+		m.isLosingReceipts = false
+	}
+	newRegister := func(instance, address string) schema.Operation {
+		return &schema.Register{Name: makeName(instance), Address: address}
+	}
+	sendCalls(true, newRegister("changed", "x"), newRegister("kept", "x"), newRegister("released", "x"))
+	sendCalls(false, newRegister("kept", "y"))
+	loseEntries, keptSize := m.saveState(), m.logSize
+	sendCalls(true, newRegister("changed", "y"), &schema.Release{Name: makeName("released")})
+	sendCalls(false, newRegister("changed", "z"), newRegister("released", "z"))
+	m.skipEntries()
+	loseEntries()
+	r.ObserveLoss(func(head *schema.Head) bool { return head.Size > keptSize })
+	m.requireEntries("Register changed y", "Deregister released", "Release released")
+	m.requireMembers("changed=y", "kept=y")
+}
+
 func TestOnlyARenewedRegistrationIsRestored(t *testing.T) {
 	m := newModel(t)
 	r := m.startAgent("closed=x", "renewed=x", "untouched=x")

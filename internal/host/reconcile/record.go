@@ -50,6 +50,8 @@ type record struct {
 	isUncertain, isForced bool
 	// latest is the request with the highest sequence number that sets the endpoint, while that has no outcome.
 	latest *request
+	// signedHead dates the last request that sets the endpoint, or is nil before the first.
+	signedHead *schema.Head
 	// callCount counts the running calls of SendCall and SendRenewal.
 	callCount int
 
@@ -150,11 +152,11 @@ func (r *Reconciler) isConverged(rec *record) bool {
 	return !hasTarget || !rec.isUncertain && !rec.isForced && isEqual(target, rec.committed)
 }
 
-// beginRequest is called each time that q is signed.
-func (rec *record) beginRequest(q *request, endpoint *Endpoint, setsEndpoint bool) {
+// beginRequest is called each time that q is signed, under head.
+func (rec *record) beginRequest(q *request, head *schema.Head, endpoint *Endpoint, setsEndpoint bool) {
 	q.endpoint, q.setsEndpoint = endpoint, setsEndpoint
 	if setsEndpoint {
-		rec.latest, rec.isUncertain = q, rec.isUncertain || !isEqual(endpoint, rec.committed)
+		rec.latest, rec.signedHead, rec.isUncertain = q, head, rec.isUncertain || !isEqual(endpoint, rec.committed)
 	} else if rec.latest == q {
 		rec.latest = nil
 	}

@@ -142,7 +142,7 @@ func (r *Reconciler) ObserveCommit(operation schema.Operation, receipt *schema.R
 	endpoint, setsEndpoint := fields.getEffect()
 	if rec := r.records[fields.name]; rec != nil && rec.intent == intentCalled && rec.latest == nil && setsEndpoint {
 		q := new(request)
-		rec.beginRequest(q, endpoint, true)
+		rec.beginRequest(q, rec.signedHead, endpoint, true)
 		r.finishRequest(rec, q, receipt)
 		r.adoptEffect(rec, operation)
 		r.finishCall(rec)
@@ -203,14 +203,14 @@ func (c *call) start() {
 
 func (c *call) submitOperation() {
 	q, stateScope, sentVersion := new(request), c.stateScope, c.version3.stateVersion
-	c.send(func(*schema.Head) schema.Operation {
+	c.send(func(head *schema.Head) schema.Operation {
 		if stateScope.Err() != nil {
 			return nil
 		}
 		operation := c.getOperation()
 		endpoint, setsEndpoint := copyOperation(operation).getEffect()
 		q.isCommand = setsEndpoint && endpoint == nil && !c.rec.isRegistered && !c.rec.isUncertain && c.rec.desired == nil
-		if c.rec.beginRequest(q, endpoint, setsEndpoint); q.isCommand {
+		if c.rec.beginRequest(q, head, endpoint, setsEndpoint); q.isCommand {
 			return operation
 		}
 		return c.bindOperation(operation)
