@@ -160,7 +160,7 @@ func (s *Server) signAttestation(nonceRoot tlog.Hash) *response {
 	if key == nil {
 		return nil
 	}
-	signature := schema.Sign(key, verify.AttestationMessage(s.config.Genesis, nonceRoot, size))
+	signature := schema.Sign(key, verify.AttestationMessage(s.config.GetSigningDomain(), nonceRoot, size))
 	return &response{verify.Attestation{Member: s.config.Self(), Size: size, Signature: signature}, schema.PublicKeyOf(key), true}
 }
 
@@ -292,7 +292,7 @@ func (s *Server) collectQuorum(open *round) []verify.Attestation {
 		response := open.responses[member.ID]
 		if response.checkedKey != member.SigningKey {
 			response.checkedKey = member.SigningKey
-			response.valid = response.IsSignedBy(member.SigningKey, s.config.Genesis, open.nonces.getRoot())
+			response.valid = response.IsSignedBy(member.SigningKey, s.config.GetSigningDomain(), open.nonces.getRoot())
 		}
 		if response.valid {
 			attestations = append(attestations, response.Attestation)

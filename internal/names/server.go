@@ -33,7 +33,8 @@ const (
 // ProveConsistency is called on the loop.
 type ServerConfig struct {
 	Scheduler sched.Scheduler
-	Genesis   schema.Hash
+	// GetSigningDomain returns that of the generation in which the replica attests.
+	GetSigningDomain func() schema.Hash
 	// Self returns the replica's member ID, or 0 if it is not a member.
 	Self func() schema.MemberID
 	// Membership returns the membership in force after the head last given to SetHead.

@@ -236,10 +236,10 @@ func (n *Node) newNameServer() *names.Server {
 	return names.NewServer(names.ServerConfig{
 		DeclinesHedge: n.config.DeclinesHedge,
 
-		Scheduler:  n.scheduler,
-		Genesis:    n.chain.GetSigningDomain(),
-		Self:       func() schema.MemberID { return n.peers.GetSelf() },
-		Membership: func() *schema.Membership { return n.committer.GetView().Membership() },
+		Scheduler:        n.scheduler,
+		GetSigningDomain: n.chain.GetSigningDomain, // a new generation opens a new Node
+		Self:             func() schema.MemberID { return n.peers.GetSelf() },
+		Membership:       func() *schema.Membership { return n.committer.GetView().Membership() },
 		Attest: func() (int64, ed25519.PrivateKey) {
 			if !n.mayVote() {
 				return 0, nil

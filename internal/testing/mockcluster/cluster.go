@@ -253,10 +253,11 @@ func (c *Cluster) handleFrame(id schema.MemberID, conn *transport.Conn, session 
 
 func (c *Cluster) newNameServer(id schema.MemberID) *names.Server {
 	return names.NewServer(names.ServerConfig{
-		OnHeartbeats: func([]heartbeat.Heartbeat) {},
-		Scheduler:    c.loop, Genesis: c.GenesisHash,
-		Self:       func() schema.MemberID { return id },
-		Membership: func() *schema.Membership { return c.log.Chain.Latest() },
+		OnHeartbeats:     func([]heartbeat.Heartbeat) {},
+		Scheduler:        c.loop,
+		GetSigningDomain: func() schema.Hash { return c.log.Chain.GetSigningDomain() },
+		Self:             func() schema.MemberID { return id },
+		Membership:       func() *schema.Membership { return c.log.Chain.Latest() },
 		Attest: func() (int64, ed25519.PrivateKey) {
 			if c.replicas[id].isStopped {
 				return 0, nil

@@ -83,12 +83,12 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration, edits ...func(*n
 	for _, member := range c.Log.Chain.Latest().Members {
 		replica := &Replica{ID: member.ID}
 		config := names.ServerConfig{
-			OnHeartbeats: func(received []heartbeat.Heartbeat) { replica.Heartbeats = append(replica.Heartbeats, received...) },
-			Scheduler:    scheduler,
-			Genesis:      c.Log.Chain.GenesisHash(),
-			Self:         func() schema.MemberID { return replica.ID },
-			Membership:   func() *schema.Membership { return replica.membership },
-			Attest:       func() (int64, ed25519.PrivateKey) { return replica.CosignedSize, replica.Key },
+			OnHeartbeats:     func(received []heartbeat.Heartbeat) { replica.Heartbeats = append(replica.Heartbeats, received...) },
+			Scheduler:        scheduler,
+			GetSigningDomain: c.Log.Chain.GetSigningDomain,
+			Self:             func() schema.MemberID { return replica.ID },
+			Membership:       func() *schema.Membership { return replica.membership },
+			Attest:           func() (int64, ed25519.PrivateKey) { return replica.CosignedSize, replica.Key },
 			ProveConsistency: func(oldSize, newSize int64) (schema.Proof, error) {
 				c.logMutex.RLock()
 				defer c.logMutex.RUnlock()
