@@ -45,6 +45,12 @@ choice. Entries record what was true when they were written. Current figures are
 - [Stopping a replica on purpose](rolling-restart.md)
 - [One definition of the margin](health-margin.md)
 - [A replaced leader stays replaced, and a correct one stays](leaders-across-epochs.md)
+- [A recovery is a link of the epoch chain](recovery-as-a-link.md)
+- [An exhaustive model of the admin recovery](recovery-model.md)
+- [Planning a recovery](recovery-planner.md)
+- [Applying a recovery link in the state machine](recovery-in-the-state-machine.md)
+- [How a host follows a recovery](hosts-after-a-recovery.md)
+- [Padding the log after a loss](padding-after-a-loss.md)
 
 ## Certificates
 
@@ -63,6 +69,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Revoking a certificate blocks its instance](certificate-revocation-blocks-renewal.md)
 - [The name trie announces the latest CRL](current-revocation-list.md)
 - [Bounding and serving large CRLs](large-revocation-lists.md)
+- [Replacing the root instead of listing a long loss](root-replacement.md)
 
 ## Requests and state
 
@@ -87,6 +94,9 @@ choice. Entries record what was true when they were written. Current figures are
 - [Spreading one client's requests over the replicas](busy-clients.md)
 - [Client connections: framed TLS, and what each one costs](transport-client-connections.md)
 - [Checking a head once](verify-head-cache.md)
+- [A table of named rules for each state version](rules-table.md)
+- [Refusing earlier programs](refusing-earlier-programs.md)
+- [An instance moves once its holder is down](instance-moves.md)
 
 ## Names
 
@@ -107,6 +117,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [Relays in the log: grant, discovery and priority](relay-discovery.md)
 - [DNS: one response builder, and a cache of its output](dns-fast-path.md)
 - [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)
+- [Each registration belongs to one incarnation of one process](incarnations.md)
+- [Heartbeats are dated rows with acknowledgements](heartbeat-rows.md)
 
 ## Storage and auditing
 
@@ -118,6 +130,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [When an audit or a mirror is complete](audit-completeness.md)
 - [How fast an auditor can replay](audit-replay-pipeline.md)
 - [The search index](audit-search-index.md)
+- [Telling a loss from a fork](auditing-recoveries.md)
 
 ## Workloads and operators
 
@@ -138,6 +151,11 @@ choice. Entries record what was true when they were written. Current figures are
 - [The development cluster runs the manual](dev-cluster-runs-the-manual.md)
 - [The status page](status-page.md)
 - [Units and packages](packaging.md)
+- [One deterministic core for every host](host-core.md)
+- [One reconciler keeps a process's endpoints](host-reconciler.md)
+- [A registry of instances](instance-registry.md)
+- [The agent refuses where it guessed](agent-refusals.md)
+- [What the agent has created, it creates again](agent-resources.md)
 
 ## Testing
 
@@ -154,6 +172,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Checking recoveries, hostile hosts and relays from outside](chaos-recovery-and-hostile-hosts.md)
 - [Checking the promises and the upgrade under state version 2](promise-check-version-2.md)
 - [Contradictions between the documents of 17dd522](document-contradictions.md)
+- [The simulator's tests of the admin recovery](recovery-tests.md)
 
 ## Measuring
 

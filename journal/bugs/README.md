@@ -9,6 +9,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Clock skew kept a client from repairing its chain after a recovery](recovery/clock-skew-blocks-chain-repair.md)
 - [Members accepted a dropped branch that was dated after its recovery](recovery/dropped-branch-dated-after-recovery.md)
 - [A dropped link kept an empty replica from rejoining](recovery/dropped-link-blocks-empty-replica.md)
+- [The request file of an earlier recovery reported a success](recovery/earlier-request-file-reports-success.md)
 - [A skip restored a branch that an earlier recovery had dropped](recovery/epochs-dropped-mirror-restores.md)
 - [An agent of 17dd522 is late to repeat an address change of a skipped epoch](recovery/epochs-earlier-agent-loses-address.md)
 - [A restore lost the record of a skip, and new auditors reported a fork](recovery/epochs-mirror-lacks-skip-record.md)
@@ -25,13 +26,16 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A learner refused a recovery that had succeeded](recovery/history-refusal-after-restored-sharing.md)
 - [Members that were restored from a mirror had no replay start](recovery/history-restore-lacks-replay-start.md)
 - [A recovery to before a reverted addition reused member IDs](recovery/history-skipped-epochs-reuse-member-ids.md)
+- [A kept certificate could be neither verified nor revoked by its directory](recovery/kept-certificate-with-a-dropped-head.md)
 - [A mirror from before a share refresh restored nothing](recovery/known-k10-mirror-before-resharing.md)
 - [A mirror from before the weekly key rotations restored nothing](recovery/known-k10-mirror-before-rotation.md)
 - [Lost certificates could not be revoked, and shared serial numbers with new ones](recovery/known-k11-lost-certificate.md)
 - [An abandoned replica served its dropped checkpoint at each start](recovery/known-k8-dropped-checkpoint.md)
 - [A signed loss deleted entries after their volumes had returned](recovery/known-k9-loss-after-volumes-return.md)
 - [A liar replayed a receipt or a CRL of a dropped branch](recovery/liar-replays-dropped-receipt.md)
+- [Two liars chose the kept tree, or hid a gap in it](recovery/liars-choose-the-kept-tree.md)
 - [`cert issue` succeeded with a certificate that a recovery had revoked](recovery/loss-issue-returns-revoked.md)
+- [After a loss of unknown size, agents kept the replaced root and the auditor reported a fork](recovery/loss-of-unknown-size-reuses-indexes.md)
 - [One member could revoke kept certificates with a loss that was never applied](recovery/loss-one-member-revokes-kept.md)
 - [A stalled recovery blocked its replacement](recovery/loss-pending-recovery-blocks-next.md)
 - [A RecordLoss that was queued when a survivor failed revoked kept certificates](recovery/loss-queued-vote-outlives-recovery.md)
@@ -47,6 +51,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A restored member ignored a stored address that another member had in the mirror](recovery/operator-restore-ignores-reused-addresses.md)
 - [`group set` gave its services to an operator's hosts from state version 1](recovery/operator-takeover-after-upgrade.md)
 - [A power loss hid the end of a dropped branch](recovery/power-loss-understates-lost-size.md)
+- [A promise of other members can conflict with a later control record](recovery/promised-members-conflict-with-a-later-record.md)
 - [`recover` advised flags that could not help](recovery/recover-advises-futile-flags.md)
 - [`recover` reads a receipt from a pipe twice](recovery/recover-reads-piped-receipt-twice.md)
 - [A recovery waits for a clock offset that has been corrected](recovery/recover-waits-for-corrected-clock.md)
@@ -112,6 +117,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A reload that passed directories between instances destroyed a certificate](agent/delivery-reload-overwrites-moved-certificate.md)
 - [A reload command under setsid lost its exit status](agent/delivery-setsid-hides-exit-status.md)
 - [An upgraded agent without its state file removed roots from valid files](agent/delivery-upgrade-drops-roots.md)
+- [A directory below `current` replaced another instance's certificate](agent/directory-below-current.md)
+- [The manual's examples failed when appended to a joined host's configuration](agent/examples-fail-after-join.md)
 - [`cert issue` destroyed a private key in an existing cert.pem](agent/files-cert-issue-overwrites-key.md)
 - [A directory that was copied without links was never renewed](agent/files-copied-directory-never-renewed.md)
 - [A reload removed a generation that a reader had just resolved](agent/files-generation-removed-early.md)
@@ -137,6 +144,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The agent held the whole output of a reload command in memory](agent/hosts-reload-output-unbounded.md)
 - [A restarted agent adopted a foreign root from an altered bundle.pem](agent/hosts-restart-adopts-altered-bundle.md)
 - [A change of permissions after a renewal removed a key under its readers](agent/permission-change-removes-earlier-key.md)
+- [A pid file from a container made the agent signal its own process 1](agent/pid-file-from-a-container.md)
 - [A reload accepts a link to the directory of an unchanged service](agent/reload-accepts-shared-directory.md)
 - [A server keeps a revoked certificate if reload_command returns before the reload ends](agent/reload-command-misses-new-certificate.md)
 - [A reload ignores a link whose new target lacks the rest of the path](agent/reload-ignores-link-to-new-release.md)
@@ -152,7 +160,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`crl --allow-stale` timed out on a slow link](agent/reload-stale-crl-saturates-link.md)
 - [A reload drops a certificate while the volume of a link is unmounted](agent/reload-unmounted-link-drops-certificate.md)
 - [A reload command that rewrote `cert.pem` left one backup for each renewal](agent/rewritten-certificate-backups.md)
-- [At the start, a linked directory can pass to another instance](agent/start-reassigns-shared-directory.md)
+- [At the start, a linked directory could pass to another instance](agent/start-reassigns-shared-directory.md)
 - [A reader of the top-level files can get a certificate and a key of two renewals](agent/top-level-files-mismatch.md)
 
 ## Auditor, mirror and verifier
@@ -180,9 +188,12 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Searches of an index of the first release silently omitted enrolments](audit/operator-report-old-index.md)
 - [`log search` showed nothing of a large change](audit/operator-search-omits-large-change.md)
 - [A shorter HTTP source made a pruned entry count as unavailable](audit/outdated-source-hides-pruning.md)
+- [A rate limit in front of the log stopped every read](audit/rate-limit-stops-every-read.md)
 - [An abandoned member failed the audit of the recovered log](audit/skips-abandoned-member-fails-new-audit.md)
+- [The log client took a URL for one plain server](audit/source-is-one-plain-server.md)
 - [The auditor did not warn about a mirror from before a change of the roots](audit/upgrade-auditor-misses-root-change.md)
 - [A repair kept damaged partial tiles of earlier checkpoints](audit/upgrade-repair-keeps-damaged-partial.md)
+- [Results, events and errors printed the password of a `--log` URL](audit/url-password-in-output.md)
 - [`tools/verifier` rejects a receipt with trailing white space](audit/verifier-rejects-trailing-blank-line.md)
 
 ## Authorization
@@ -232,18 +243,24 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A killed `cert issue` left a new certificate beside the old key](commands/core-cert-issue-crash-mismatch.md)
 - [Doctor failed a data directory at the root of an ext4 volume](commands/core-doctor-lost-found.md)
 - [`cert issue --csr` ignored a SEC 1 or PKCS #1 key.pem](commands/core-traditional-keys.md)
+- [`cert issue --csr` dropped the request's names silently](commands/csr-names-dropped.md)
 - [`doctor` passes a data directory that links to a missing directory](commands/doctor-ignores-dangling-data-link.md)
 - [`doctor` passes a replica whose data directory belongs to root](commands/doctor-misses-root-owned-data.md)
 - [`doctor` passes a service file that every user can write](commands/doctor-misses-writable-service-file.md)
 - [`doctor` skips the files in a group-writable volume of root](commands/doctor-skips-group-writable-volume.md)
+- [Extensions, flags and filters were dropped silently](commands/further-input-dropped.md)
 - [One liar made `septet apply` fail on a valid file](commands/history-liar-fails-apply.md)
 - [`replica init` overwrote an existing member.toml](commands/known-init-overwrites-member-file.md)
 - [The margin ignored a pending membership](commands/margin-ignores-pending-membership.md)
 - [safe-to-stop judged an earlier membership](commands/members-safe-to-stop-uses-old-epoch.md)
+- [Searches hid a gap in the log, and the entries of an alias](commands/searches-hide-gaps-and-aliases.md)
+- [Searches omitted instances, a host's requests and the admins](commands/searches-omit-rows.md)
+- [Passwords survived the masking of URLs](commands/secrets-outside-well-formed-urls.md)
 - [`status` took an old head as proof of a quorum](commands/status-old-head-as-growth.md)
 - [Status said NO QUORUM under one-way cuts while writes worked](commands/status-under-one-way-cuts.md)
 - [`status` said that writes were refused while they committed](commands/status-unreachable-members-as-refused-writes.md)
 - [An unreadable `suspect-key` stopped every start](commands/unreadable-suspect-key.md)
+- [A URL was taken for a relative path](commands/url-taken-for-a-path.md)
 
 ## Consensus and log time
 
@@ -263,7 +280,9 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Endpoints and heartbeats
 
+- [The members abstain for good, and no process is marked](endpoints/abstention-without-end.md)
 - [Closing a client could log that its endpoints cannot be restored](endpoints/close-warns-about-down-mark.md)
+- [A program's Deregister succeeds and removes nothing](endpoints/deregister-keeps-a-commands-endpoint.md)
 - [A host whose mark was cleared warned that its endpoints cannot be restored](endpoints/down-mark-false-warning.md)
 - [After a fallback at the sender limit, `Submit` missed the call's entry](endpoints/fallback-hides-first-request.md)
 - [After a fallback and a key rotation, `Submit` rejects a call that has committed](endpoints/fallback-rotation-hides-commit.md)
@@ -272,10 +291,12 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An agent that resumed with an expired certificate withdrew a healthy endpoint](endpoints/hosts-resume-withdraws-endpoint.md)
 - [An agent needed up to 4 s to notice the end of packet loss](endpoints/hosts-slow-return-after-cut.md)
 - [One leader kept a dead host in its service by stopping the log's age](endpoints/logtime-dead-host-stays.md)
+- [An instance moves on a mark that does not concern the request](endpoints/move-on-an-unrelated-mark.md)
 - [After a new join, the agent applied the endpoint of a refused service](endpoints/moves-rejoin-applies-refused-endpoint.md)
 - [After a new join, an unusable service made the agent register another service's former address](endpoints/operator-rejoin-registers-former-address.md)
 - [After a new join, an unchanged setting made the agent register a former address](endpoints/rejoin-registers-former-address.md)
 - [After a new join, two refused instances with one directory got their new endpoints](endpoints/rejoin-shared-directory-gets-endpoints.md)
+- [One host stalls execution with removals that remove nothing](endpoints/removals-read-every-registration.md)
 - [A member counted invalid heartbeats after its key rotation](endpoints/rotation-accepts-invalid-heartbeats.md)
 - [At the sender limit, one silent replica failed `Register` and `Issue`](endpoints/sender-limit-fails-direct-call.md)
 - [At the sender limit, one silent replica fails a call with a short timeout](endpoints/sender-limit-fails-short-call.md)
@@ -285,9 +306,10 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Crash loops exhausted a host's senders, and other programs were refused](endpoints/standby-crash-loop-exhausts-senders.md)
 - [Dial of a large service tried only four local endpoints](endpoints/standby-dial-skips-local-endpoints.md)
 - [An expired first certificate was pending for only 30 s](endpoints/standby-expired-svid-blocks-valid-one.md)
-- [A standby keeps a dead process's ports or endpoint in DNS (open)](endpoints/standby-keeps-dead-registrations.md)
+- [A standby keeps a dead process's ports or endpoint in DNS](endpoints/standby-keeps-dead-registrations.md)
 - [A revocation changed a caller's default SVID until the renewal](endpoints/standby-revocation-changes-default-svid.md)
 - [A program from before state version 3 was no standby](endpoints/tokens-failed-restart-drops-endpoint.md)
+- [A call with an unknown outcome keeps a lost release from being repeated](endpoints/unknown-call-keeps-a-lost-release.md)
 
 ## Go client and calling policy
 
@@ -316,6 +338,9 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`cert verify` failed for a valid certificate after eight cancelled root rotations](client/client-verify-after-cancelled-rotations.md)
 - [WaitForCredential returned a stored credential of a retired root](client/client-wait-returns-retired-credential.md)
 - [A starting Go server accepts a revoked certificate](client/crl-superseded-at-start.md)
+- [Dials sent no server name](client/dial-sends-no-server-name.md)
+- [The first handshakes presented a revoked stored certificate](client/first-handshake-presents-revoked-certificate.md)
+- [The Go client accepted revoked peers until its first CRL](client/handshake-without-crl.md)
 - [Dial failed once a service had 49 endpoints](client/hosts-dial-fails-with-invalid-datacenter.md)
 - [A client kept its retired key after Submit completed a rotation](client/hosts-resubmitted-rotation-keeps-old-key.md)
 - [A hung state directory blocked `Client.Close` and the agent's shutdown](client/hung-state-blocks-close.md)
@@ -332,6 +357,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [WaitForCredential deadlocked in OnIssue](client/requests-wait-in-onissue.md)
 - [One stale replica failed a call if the host's clock was behind](client/requests-wrong-clock-stale-head.md)
 - [Records for the WAL grew without bound while its disk hung](client/unwritten-records-unbounded.md)
+- [Watch and the gRPC resolver missed the local endpoints of a large service](client/watch-misses-local-endpoints.md)
 
 ## Lookups and relays
 
@@ -349,7 +375,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A program at the limit of watches did not clear its down mark](names/library-watch-limit-keeps-down-mark.md)
 - [The fallback's names made a host with a slow link stale again](names/marks-inherited-names-stall-slow-link.md)
 - [A cached name was refused once a lagging replica had served another](names/names-cached-withdrawn-name-refused.md)
-- [A cloned host replaces the original's endpoint (open)](names/names-cloned-host.md)
+- [A cloned host replaces the original's endpoint](names/names-cloned-host.md)
 - [Five kinds of DNS query got a wrong response code](names/names-dns-wrong-rcodes.md)
 - [The documented rolling restart kept a dead host in DNS for a minute](names/names-fast-rolling-restart-keeps-dead-host.md)
 - [A flood of absent names evicted records in use](names/names-flood-evicts-used-names.md)
@@ -369,6 +395,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A lookup of two absent records never ended](names/names-two-step-lookup-livelock.md)
 - [A restart lost a pending withdrawal](names/names-withdrawal-forgotten.md)
 - [A relay gave a host one share for each key that it had just retired](names/relay-admits-retired-keys.md)
+- [A relay's state file and a replica's pid file were written only once](names/relay-state-file-not-restored.md)
 - [A stale answer returns to an inherited record](names/stale-answer-returns-to-inherited-record.md)
 - [A stale DNS query waited for a sync that had timed out](names/stale-lookup-waits-for-timed-out-sync.md)
 - [A new stale watch aborted every sync that took over 3 s](names/watches-stale-watch-aborts-slow-syncs.md)
@@ -398,7 +425,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Roots, shares and CRLs
 
 - [Open: one absent member blocks the first boot, a resharing and a root rotation](roots/absent-member-blocks-ceremonies.md)
-- [Partly open: one host keeps a new root pending](roots/host-postpones-a-root.md)
+- [One host keeps a new root pending](roots/host-postpones-a-root.md)
 - [A CRL expired before the certificate that came with it was renewed](roots/known-crl-expires-between-renewals.md)
 - [`septet crl` needed a key](roots/operator-crl-needs-key.md)
 - [An older CRL of an extra root replaced a newer one](roots/reports-extra-root-crl-rollback.md)
@@ -411,7 +438,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A mirror that had the retirement of a root could not restore the cluster](roots/roots-mirror-with-retirement-cannot-restore.md)
 - [The MongoDB recipe never reloaded after its host had missed a pending root](roots/roots-mongodb-never-reloads-after-absence.md)
 - [After an outage a new certificate came with a CRL that expired before its renewal](roots/roots-old-crl-with-new-certificate.md)
-- [A recovery makes workloads trust a retired root again (open under state version 2, and briefly under 3)](roots/roots-recovery-trusts-retired-root.md)
+- [A recovery makes workloads trust a retired root again](roots/roots-recovery-trusts-retired-root.md)
 - [A revoked workload got no CRL after its agent had restarted](roots/roots-revoked-caller-gets-no-bundle.md)
 - [Replicas that restarted without a quorum served neither a CRL nor the roots](roots/roots-stale-crl-lost-at-restart.md)
 - [Raising the state version retires the active root](roots/roots-state-version-retires-active-root.md)
@@ -492,5 +519,5 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A corrected rejection let a later revocation change the default SVID](connectors/svid-earlier-rejection-changes-default.md)
 - [A Conflict that ended between two requests made an endpoint follow the agent](connectors/svid-ended-conflict-drops-sender.md)
 - [After a restart without a quorum, a revoked first instance blocked the caller's other SVIDs](connectors/svid-restart-forgets-rejection.md)
-- [The Workload API omits a CRL that takes a response over 4 MiB](connectors/workload-api-omits-long-crl.md)
+- [The Workload API omitted a CRL that took a response over 4 MiB](connectors/workload-api-omits-long-crl.md)
 - [An instance without files took its roots from an old state file](connectors/workload-api-stale-roots.md)
