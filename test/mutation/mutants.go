@@ -177,12 +177,12 @@ var mutants = []mutant{
 	},
 	{
 		"a revoked certificate is not renewed", "internal/host/renewal/identity.go",
-		"held.IsSerialRevoked(current.position.Size-1)", "false",
+		"held.IsSerialRevoked(current.serial)", "false",
 		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
 	},
 	{
 		"a host takes an outdated CRL for current", "internal/host/revocation/tracker.go",
-		"current.list.getIndex() >= index", "current.list != nil",
+		"t.rankList(current.list) >= index", "current.list != nil",
 		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
 	},
 	{
