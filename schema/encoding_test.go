@@ -51,7 +51,7 @@ var sampleOperations = []Operation{
 var optionalFields = []string{
 	"EndpointOptions.Sender", "Issue.Incarnation", "Register.Incarnation", "Deregister.Incarnation", "Release.Incarnation",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
-	"ChangeMembership.AcceptsLogLoss", "Seal.Generation", "EpochLink.Recovery",
+	"ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
@@ -125,6 +125,7 @@ func makeSamples() (samples []namedMessage) {
 	version1Group := makeFilled(&SetGroup{})
 	version1Group.Grant.MaxAbsence, version1Group.Grant.Subject = 0, Subject{}
 	samples = append(samples, makeSamplesWithRoots()...)
+	samples = append(samples, namedMessage{"Request with a generation", &Request{Generation: 1, Operation: makeFilled(&Deregister{})}})
 	recoveredSeal := makeFilled(&Seal{})
 	recoveredSeal.Generation = 1
 	samples = append(samples, namedMessage{"Seal with a generation", recoveredSeal}, namedMessage{"*schema.TreeProof", makeFilled(&TreeProof{})},

@@ -58,8 +58,11 @@ type Request struct {
 	// Sequence orders the requests on one object: a delayed request cannot undo a later one.
 	Sequence uint64
 	// Expiry is the last log age at which the request can commit.
-	Expiry    time.Duration
-	Operation Operation
+	Expiry time.Duration
+	// Generation is that of the head by which the author has dated the request. The sequence number cannot
+	// show that a request is of a dropped branch whose size is unknown.
+	Generation uint64
+	Operation  Operation
 
 	// Signature is the author's, and Approvals are those of further admins or of a key that the
 	// operation registers. All sign the request's ID, which does not depend on them.
@@ -77,6 +80,7 @@ func (r *requestBody) Wire(c *Codec) {
 	r.Author.Wire(c)
 	wire.Uint64(c, &r.Sequence)
 	WireDuration(c, &r.Expiry)
+	codeOptionalNumber(c, "generation", &r.Generation) // no operation has the tag 0xff
 	operations.Code(c, &r.Operation)
 }
 
@@ -98,9 +102,14 @@ func (r *Request) Wire(c *Codec) {
 	wire.List(c, &r.Approvals, MaxAdmins)
 }
 
-// NewRequest returns a request signed by author, or an error if operation exceeds a size limit.
+// NewRequest is NewRequestInGeneration for a log that has had no recovery.
 func NewRequest(genesis Hash, author ed25519.PrivateKey, sequence uint64, expiry time.Duration, operation Operation) (*Request, error) {
-	request := &Request{Author: PublicKeyOf(author), Sequence: sequence, Expiry: expiry.Truncate(time.Millisecond), Operation: operation}
+	return NewRequestInGeneration(genesis, 0, author, sequence, expiry, operation)
+}
+
+// NewRequestInGeneration returns a request signed by author, or an error if operation exceeds a size limit.
+func NewRequestInGeneration(genesis Hash, generation uint64, author ed25519.PrivateKey, sequence uint64, expiry time.Duration, operation Operation) (*Request, error) {
+	request := &Request{Author: PublicKeyOf(author), Sequence: sequence, Expiry: expiry.Truncate(time.Millisecond), Generation: generation, Operation: operation}
 	if _, err := wire.Encode(request); err != nil {
 		return nil, invalid.Errorf("encode %T: %w", operation, err)
 	}

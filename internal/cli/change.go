@@ -148,7 +148,7 @@ func (s *session) prepareRequest(ctx context.Context, operation schema.Operation
 	if err != nil {
 		return nil, err
 	}
-	request := &schema.Request{Operation: operation}
+	request := &schema.Request{Generation: head.Seal.Generation, Operation: operation}
 	request.Sequence, request.Expiry = schema.DrawSequenceAndExpiry(0, cmp.Or(s.readLogSize, head.Size), &head.Seal, validity)
 	return &config.RequestFile{GenesisHash: s.host.GenesisHash, Request: request}, nil
 }

@@ -63,6 +63,7 @@ func (s *cluster) Wire(c *wire.Codec) {
 	if s.getRules().RecoversByLink {
 		wire.Int64(c, &s.Loss.KeptSize)
 		wire.Int64(c, &s.Loss.LostSize)
+		wire.Uint64(c, &s.Loss.MinGeneration)
 	}
 	s.Pending.Wire(c)
 	s.LastMemberID.Wire(c)

@@ -139,7 +139,7 @@ func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 func (h *harness) signWithKey(author schema.PublicKey, validity time.Duration, operation schema.Operation) *schema.Request {
 	h.Helper()
 	h.sequence = schema.NextSequence(h.sequence, h.getView().LogSize())
-	request, err := schema.NewRequest(h.hash, h.keys[author], h.sequence, h.getView().Seal().Age+validity, operation)
+	request, err := schema.NewRequestInGeneration(h.hash, h.getView().Seal().Generation, h.keys[author], h.sequence, h.getView().Seal().Age+validity, operation)
 	h.requireNoError(err)
 	return request
 }

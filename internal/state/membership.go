@@ -136,7 +136,7 @@ func (t *transaction) resolveChange(o *schema.ChangeMembership) (change membersh
 	for _, member := range o.Add {
 		if refusal := t.checkUnregisteredKey(member.SigningKey); refusal != nil {
 			if current := t.cluster.Membership.ByName(member.Name); current != nil && !slices.Contains(change.Remove, current.ID) {
-				refusal = schema.Refuse(schema.Conflict, "%s is already a member", member.Name)
+				refusal = schema.Refuse(schema.Conflict, "%s is already a member, and %s", member.Name, refusal.Reason)
 			}
 			return change, refusal
 		}

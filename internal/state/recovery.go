@@ -18,6 +18,8 @@ import (
 type loss struct {
 	// The latest loss has dropped entries from KeptSize on. LostSize is the size of the largest dropped branch.
 	KeptSize, LostSize int64
+	// MinGeneration is that of the latest recovery that has replaced the root, and so may have dropped more than LostSize entries.
+	MinGeneration uint64
 	lossTally
 }
 
@@ -112,6 +114,9 @@ func (t *transaction) adoptPlan(plan *schema.RecoveryPlan, keys *keyState) {
 	}
 	if plan.AcceptsLoss() {
 		t.cluster.Loss.KeptSize, t.cluster.Loss.LostSize = plan.Kept.Size, max(t.cluster.Loss.LostSize, plan.LostSize)
+	}
+	if plan.ReplacesRoot {
+		t.cluster.Loss.MinGeneration = plan.Generation
 	}
 	switch {
 	case plan.Control.Authority == nil: // nothing has been issued
@@ -230,6 +235,11 @@ func (t *transaction) withdrawPublication(index int64) {
 func (t *transaction) checkLoss(request *VerifiedRequest) *schema.Refusal {
 	recorded := &t.cluster.Loss
 	switch _, isRecordLoss := request.Operation.(*schema.RecordLoss); {
+	case request.Generation > t.seal.Generation: // the author may have seen a later head than this replica
+		return schema.Refuse(schema.Unavailable, "the request has generation %d, and the log has generation %d", request.Generation, t.seal.Generation)
+	case request.Generation < recorded.MinGeneration:
+		return schema.Refuse(schema.Superseded, "the request was made in generation %d, and the admin recovery of generation %d has since dropped entries",
+			request.Generation, recorded.MinGeneration)
 	case isRecordLoss || recorded.LostSize == 0:
 		return nil
 	case recorded.IsOpen:

@@ -460,8 +460,7 @@ func TestRecoveryKeepsABoundaryWithoutALink(t *testing.T) {
 	}
 }
 
-// An expected failure: the request should be superseded. See journal/bugs/recovery/loss-of-unknown-size-reuses-indexes.md.
-func TestKnownBugRequestOfABranchOfUnknownSizeCommitsAgain(t *testing.T) {
+func TestRequestOfABranchOfUnknownSizeIsSuperseded(t *testing.T) {
 	h, dropped := newBranches(t)
 	plan := h.planRecovery(dropped)
 	plan.ReplacesRoot = true
@@ -475,5 +474,10 @@ func TestKnownBugRequestOfABranchOfUnknownSizeCommitsAgain(t *testing.T) {
 	for h.getView().LogSize() < dropped.getView().LogSize() {
 		h.execute()
 	}
-	h.accept(request)
+	h.refuse(schema.Superseded, "generation 0", request)
+	current := h.signAsAdmins(request.Operation)
+	dropped.refuse(schema.Unavailable, "the log has generation 0", current)
+	h.recoverFrom(h) // a lossless recovery supersedes no further request
+	h.refuse(schema.Superseded, "generation 0", request)
+	h.accept(current)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// droppedRequestCount gives the dropped branch more entries than the recovered log has at the end of a test.
+// droppedRequestCount gives the dropped branch more entries than the recovered log has when the agent is checked.
 const droppedRequestCount = 60
 
 func appendRequests(cluster *harness.Cluster, count int) {
@@ -46,6 +46,9 @@ func TestAgentFollowsALossOfUnknownSize(t *testing.T) {
 	cluster.RunSeptet("log", "mirror", mirrorPath, "--log", cluster.LogURL(1)).Expect(0)
 	appendRequests(cluster, droppedRequestCount)
 	cluster.RunSeptet("cert", "revoke", cluster.IssueCertificate("billing", "revoked")).Expect(0)
+	requestPath := filepath.Join(t.TempDir(), "request.pem")
+	cluster.RunSeptet("group", "set", "dropped", "--service", "*", "--out", requestPath).Expect(0)
+	cluster.RunSeptet("request", "submit", requestPath).Expect(0)
 	cluster.StartReadyAgent()
 	cluster.WaitForDNS("filler.svc", dns.RcodeSuccess)
 	earlierBundle, earlierList := harness.ReadFile(t, cluster.Path("hello", "bundle.pem")), harness.ReadFile(t, cluster.Path("hello", "crl.pem"))
@@ -59,4 +62,7 @@ func TestAgentFollowsALossOfUnknownSize(t *testing.T) {
 		}
 		return cluster.RunSeptet("cert", "verify", cluster.Path("hello")).Match(0, "verified")
 	})
+	appendRequests(cluster, droppedRequestCount+10)
+	cluster.RunSeptet("request", "submit", requestPath).Expect(3, "superseded")
+	cluster.RunSeptet("group", "set", "repeated", "--service", "*").Expect(0)
 }

@@ -431,6 +431,8 @@ def skip_issue(reader: Reader) -> None:
 
 def skip_certificate_request(reader: Reader) -> None:
     reader.read_fixed(1 + 32 + 8 + 8)
+    if reader.read_marker(b"\xff"):  # generation
+        reader.read_fixed(8)
     if reader.read_integer(1) == ISSUE_TAG:
         skip_issue(reader)
     else:  # RenewTransport

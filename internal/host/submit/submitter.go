@@ -177,7 +177,7 @@ func (s *Submitter) buildRequest(head *schema.Head, operation schema.Operation, 
 			return nil, invalid.Errorf("signing key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 		}
 	}
-	request := &schema.Request{Author: schema.PublicKeyOf(signers[0]), Operation: operation}
+	request := &schema.Request{Author: schema.PublicKeyOf(signers[0]), Generation: head.Seal.Generation, Operation: operation}
 	if _, err := wire.Encode(request); err != nil {
 		return nil, invalid.Errorf("encode %T: %w", operation, err)
 	}

@@ -174,7 +174,7 @@ func (d *Detector) submitPoll(operation *schema.MarkIncarnationsDown, minCount i
 // SubmitVotes signs and submits an operation that marks processes down, and logs its commit with attributes.
 func (c *Config) SubmitVotes(key ed25519.PrivateKey, operation schema.Operation, attributes ...any) (isSubmitted bool) {
 	view := c.GetView()
-	request, err := schema.NewRequest(c.Genesis, key, schema.NextSequence(0, view.LogSize()), view.Seal().Age+state.SilenceVoteValidity, operation)
+	request, err := schema.NewRequestInGeneration(c.Genesis, view.Seal().Generation, key, schema.NextSequence(0, view.LogSize()), view.Seal().Age+state.SilenceVoteValidity, operation)
 	if err != nil {
 		c.Logger.Error("cannot encode the votes on silent hosts", "error", err)
 		return false

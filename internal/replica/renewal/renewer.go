@@ -288,7 +288,7 @@ func (r *Renewer) submitOperation(task int, operation schema.Operation, approver
 	if isAcknowledgement {
 		validity = state.ExtendActivationWindow(r.expiryCount) // it says that this member runs now
 	}
-	request, err := schema.NewRequest(genesis, r.Keys.Signing, r.sequence, view.Seal().Age+validity, operation)
+	request, err := schema.NewRequestInGeneration(genesis, view.Seal().Generation, r.Keys.Signing, r.sequence, view.Seal().Age+validity, operation)
 	if r.StopOnError(err) {
 		return false
 	}

@@ -112,7 +112,7 @@ func (l *Log) NewSigner() func(ed25519.PrivateKey, schema.Operation) *schema.Req
 	l.sequence = schema.NextSequence(l.sequence, view.LogSize())
 	sequence := l.sequence
 	return func(author ed25519.PrivateKey, operation schema.Operation) *schema.Request {
-		return testutil.Must(schema.NewRequest(l.hash, author, sequence, view.Seal().Age+10*time.Minute, operation))
+		return testutil.Must(schema.NewRequestInGeneration(l.hash, view.Seal().Generation, author, sequence, view.Seal().Age+10*time.Minute, operation))
 	}
 }
 

@@ -82,6 +82,9 @@ func (d *decoder) readRequest() *request {
 	d.readVersion()
 	r := &request{author: d.readKey()}
 	r.seenSize, _ = int64(d.readUnsigned(8)>>20), d.readFixed(8)
+	if bytes.HasPrefix(d.input, []byte{0xff}) {
+		d.readFixed(1 + 8) // the generation
+	}
 	r.tag = d.readUnsigned(1)
 	d.readOperation(r)
 	r.body, r.signature = d.getBytesSince(start), d.readSignature()

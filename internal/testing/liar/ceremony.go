@@ -57,7 +57,7 @@ func (l *Liar) rewriteCeremonyStep(encoded []byte, rewrite func(payload []byte) 
 	if payload == nil {
 		return nil, false
 	}
-	forged, err := schema.NewRequest(l.genesis, l.getKey(), request.Sequence, request.Expiry, &schema.KeyCeremony{Payload: payload})
+	forged, err := schema.NewRequestInGeneration(l.genesis, request.Generation, l.getKey(), request.Sequence, request.Expiry, &schema.KeyCeremony{Payload: payload})
 	if err != nil {
 		return encoded, true
 	}
@@ -88,7 +88,7 @@ func (l *Liar) submitZeroShareDealing() bool {
 	if payload == nil {
 		return false
 	}
-	request, err := schema.NewRequest(l.genesis, l.getKey(), schema.NextSequence(0, view.LogSize()), view.Seal().Age+time.Minute, &schema.KeyCeremony{Payload: payload})
+	request, err := schema.NewRequestInGeneration(l.genesis, view.Seal().Generation, l.getKey(), schema.NextSequence(0, view.LogSize()), view.Seal().Age+time.Minute, &schema.KeyCeremony{Payload: payload})
 	if err != nil {
 		return false
 	}

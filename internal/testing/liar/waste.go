@@ -39,7 +39,7 @@ func (l *Liar) forgeRequests(operation schema.Operation, count int, validity tim
 	for range count {
 		l.memory.forgedCount++
 		sequence := schema.NextSequence(0, view.LogSize()) + uint64(l.memory.forgedCount%10_000)
-		if request, err := schema.NewRequest(l.genesis, l.getKey(), sequence, view.Seal().Age+validity, operation); err == nil {
+		if request, err := schema.NewRequestInGeneration(l.genesis, view.Seal().Generation, l.getKey(), sequence, view.Seal().Age+validity, operation); err == nil {
 			encodings = append(encodings, request.Marshal())
 		}
 	}

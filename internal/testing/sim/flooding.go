@@ -46,7 +46,7 @@ func (c *Client) startFlooding(behaviour string) {
 func (c *Client) sendRound(count int, isForged bool, buildOperation func(index int) schema.Operation) {
 	for index := range count {
 		operation, expiry := buildOperation(index), c.head.Seal.Age+requestValidity-time.Duration(index)*time.Millisecond
-		request, err := schema.NewRequest(c.chain.GenesisHash(), c.Key, c.sequence, expiry, operation)
+		request, err := schema.NewRequestInGeneration(c.chain.GenesisHash(), c.head.Seal.Generation, c.Key, c.sequence, expiry, operation)
 		if !c.cluster.require(err) {
 			return
 		}

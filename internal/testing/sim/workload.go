@@ -115,7 +115,7 @@ func (w *Workload) flood(to *Replica, count int, convert func(*schema.Issue) sch
 	for range count {
 		w.floodCount++
 		w.sequence = schema.NextSequence(w.sequence, w.head.Size)
-		request, err := schema.NewRequest(w.chain.GenesisHash(), w.Key, w.sequence, w.head.Seal.Age+requestValidity, convert(w.buildIssue("flood", w.floodCount)))
+		request, err := schema.NewRequestInGeneration(w.chain.GenesisHash(), w.head.Seal.Generation, w.Key, w.sequence, w.head.Seal.Age+requestValidity, convert(w.buildIssue("flood", w.floodCount)))
 		if w.cluster.require(err) {
 			w.Call(to, &protocol.Submit{Request: request.Marshal()}, func(protocol.Message, error) {})
 		}

@@ -25,6 +25,7 @@ beyond a size that nobody knows. The design allowed this case for serial numbers
 | Heads, receipts and names | A position has an epoch, and the host applies the chain's own test: a later recovery has kept less. |
 | CRLs and bundles | A dropped one ranks at most at the end of the plan's range. The first of the recovered log replaces it, and a kept earlier one still does not. |
 | Sequence numbers | They return to the start of the new generation. |
+| Requests | Each names the generation of its author's head, in no bytes while that is 0. A recovery that replaces the root supersedes the lower ones. Other losses keep the test by size, which logs of state version 3 need anyway. |
 | The auditor | A head without a seal accuses its signers only once a quorum attests in the generation of the audited chain. A receipt now keeps its seal, so it needs no member. |
 
 | Rejected | Why |
@@ -32,16 +33,11 @@ beyond a size that nobody knows. The design allowed this case for serial numbers
 | Padding by a large constant | It only makes the fault rarer, and every replica and auditor stores and replays the padding. |
 | Accepting any CRL while the held one is dropped | A liar could bring back the roots of any earlier time. |
 | Three members' answers for the auditor | Two liars and a lagging member may all lack the link. |
+| Raising the log's age beyond every request's expiry | It would also end each token and lease. |
 | The time of the checkpoint | It needs correct clocks. |
 
 **Cost.** With `--skip-members`, a bare checkpoint that contradicts the log gives exit code 4 in place of 6.
 
-## Remainder
-
-A request names only a log size, so the state cannot tell one from beyond the plan's range from a new one. Until it expires, anybody who has read the dropped branch can commit it again,
-and it then outranks a repeated command with a lower sequence number. A generation in every request would end that. Raising the log's age beyond every expiry would also end each token and lease.
-`state.KnownBugRequestOfABranchOfUnknownSizeCommitsAgain` shows it.
-
 ## Tests
 
-`dataloss.AgentFollowsALossOfUnknownSize`, `revocation.DroppedListIsReplacedByOneWithALowerIndex`, `audit.CheckpointFromAfterAnUnknownRecoveryAccusesNobody`
+`dataloss.AgentFollowsALossOfUnknownSize`, `state.RequestOfABranchOfUnknownSizeIsSuperseded`, `revocation.DroppedListIsReplacedByOneWithALowerIndex`, `audit.CheckpointFromAfterAnUnknownRecoveryAccusesNobody`
