@@ -38,7 +38,7 @@ func TestMirrorFromBeforeThreeKeyRotationsRestoresTheCluster(t *testing.T) {
 	runReader(t, cluster, cluster.LogURL(5), "log", "mirror", mirrorPath).Expect(0)
 	verifyReceipt := func(directory string) harness.Result {
 		return harness.Run(t, "python3", "-B", "../../tools/verifier/verify_receipt.py", "--genesis-hash", cluster.Genesis.Hash().String(),
-			"--chain", filepath.Join(mirrorPath, "chain"), filepath.Join(directory, "receipt.tlog-proof"))
+			"--chain", filepath.Join(mirrorPath, "chain"), "--certificate", filepath.Join(directory, "cert.pem"), filepath.Join(directory, "receipt.tlog-proof"))
 	}
 	verifyReceipt(keptPath).Expect(0, "verified: certificate")
 	verifyReceipt(afterPath).Expect(0, "verified: certificate")
