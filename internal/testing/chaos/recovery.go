@@ -40,11 +40,19 @@ func (e *episode) runRecoveryWithLoss(ctx context.Context) (err error) {
 	}
 	abandoned, survivors := e.targets[e.getBlockingCount():e.getQuorum()], e.targets[e.getQuorum():]
 	loss := &history.Event{Kind: history.KindLoss, Start: history.Now()}
+	// The checker allows the loss of no write from before loss.Start, so the survivors must have caught up with those.
+	heldReceipt, err := e.waitForProbeReceipt(ctx)
+	if err == nil {
+		err = e.waitForStatuses(ctx, survivors, func(status *client.Status) bool { return status.Size >= heldReceipt.Head.Size })
+	}
+	if err != nil {
+		return err
+	}
 	if err := errors.Join(e.injectCrash(survivors...), sleep(ctx, lostWriteTime)); err != nil {
 		return err
 	}
 	degraded := &history.Event{Kind: history.KindDegraded, Start: history.Now(), Text: "admin recovery with a loss"}
-	loss.KeptSize, err = e.loseDataAndRecover(ctx, abandoned)
+	loss.KeptSize, err = e.loseDataAndRecover(ctx, abandoned, heldReceipt)
 	err = errors.Join(err, sleep(ctx, reconnectTime))
 	e.appendInterval(degraded)
 	if loss.KeptSize > 0 {
@@ -61,12 +69,8 @@ func (e *episode) runRecoveryWithLoss(ctx context.Context) (err error) {
 
 // loseDataAndRecover restarts all replicas but the abandoned ones, the first three targets without
 // their data, and recovers the cluster. It returns the size of the tree that the admins have signed.
-func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string) (keptSize int64, err error) {
-	var receipt *schema.Receipt
-	err = waitUntil(ctx, func(ctx context.Context) (err error) {
-		receipt, err = e.issueProbeCertificate(ctx)
-		return err
-	})
+func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string, earlierReceipts ...*schema.Receipt) (keptSize int64, err error) {
+	receipt, err := e.waitForProbeReceipt(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -93,7 +97,7 @@ func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string) (k
 	if err != nil {
 		return 0, err
 	}
-	requestPath, keptSize, err := e.signRecovery(ctx, receipt, abandoned)
+	requestPath, keptSize, err := e.signRecovery(ctx, append(earlierReceipts, receipt), abandoned)
 	e.appendInterval(outage)
 	if err != nil {
 		return 0, err
@@ -114,6 +118,14 @@ func (e *episode) loseDataAndRecover(ctx context.Context, abandoned []string) (k
 	return keptSize, e.waitUntilSettled(ctx, participants)
 }
 
+func (e *episode) waitForProbeReceipt(ctx context.Context) (receipt *schema.Receipt, err error) {
+	err = waitUntil(ctx, func(ctx context.Context) (err error) {
+		receipt, err = e.issueProbeCertificate(ctx)
+		return err
+	})
+	return receipt, err
+}
+
 func (e *episode) issueProbeCertificate(ctx context.Context) (*schema.Receipt, error) {
 	certificate, err := e.observer.Issue(ctx, client.IssueRequest{Name: probeName, PublicKey: client.GenerateSigningKey().Public()})
 	if err != nil {
@@ -124,17 +136,21 @@ func (e *episode) issueProbeCertificate(ctx context.Context) (*schema.Receipt, e
 
 // signRecovery follows docs/runbooks/recovery.md up to the submission. If members are abandoned, the
 // command must first refuse without each of the flags that accept a loss.
-func (e *episode) signRecovery(ctx context.Context, receipt *schema.Receipt, abandoned []string) (requestPath string, keptSize int64, err error) {
-	directory, directoryErr := os.MkdirTemp(e.Path(), "recovery")
-	receiptText, receiptErr := e.observer.Chain().FormatReceipt(receipt)
-	if err := errors.Join(directoryErr, receiptErr); err != nil {
+func (e *episode) signRecovery(ctx context.Context, receipts []*schema.Receipt, abandoned []string) (requestPath string, keptSize int64, err error) {
+	directory, err := os.MkdirTemp(e.Path(), "recovery")
+	if err != nil {
 		return "", 0, err
 	}
-	receiptPath, requestPath := filepath.Join(directory, "receipt.tlog-proof"), filepath.Join(directory, "recovery.pem")
-	if err := os.WriteFile(receiptPath, receiptText, 0o644); err != nil {
-		return "", 0, err
+	requestPath = filepath.Join(directory, "recovery.pem")
+	arguments := []string{"recover", "--admin-key", e.AdminKeyPath(1), "--out", requestPath}
+	for index, receipt := range receipts {
+		receiptPath := filepath.Join(directory, fmt.Sprint(index, ".tlog-proof"))
+		text, err := e.observer.Chain().FormatReceipt(receipt)
+		if err := errors.Join(err, os.WriteFile(receiptPath, text, 0o644)); err != nil {
+			return "", 0, err
+		}
+		arguments = append(arguments, "--receipt", receiptPath)
 	}
-	arguments := []string{"recover", "--receipt", receiptPath, "--admin-key", e.AdminKeyPath(1), "--out", requestPath}
 	if len(abandoned) > 0 {
 		for _, flag := range [][]string{{"--abandon", strings.Join(abandoned, ",")}, {"--accept-loss"}} {
 			_, err := e.runCommand(ctx, arguments...)
