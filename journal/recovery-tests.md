@@ -24,6 +24,11 @@ control record, and that a member keeps its promise. `requireRecovered` ends eac
 
 My first checker reported each cosignature of a promised member. One for a tree that it had executed before the promise is harmless, and members do repeat those.
 
+## Random histories
+
+`sweep -recovery` ran 4,307 seeds without a failure, of a goal of 10,000; a seed takes 3 to 4 s of one core. Seeds 1 to 24, 100 to 424 and 10,000 to 12,909 ran before
+incarnations were merged, and 30,000 to 30,725 and 40,000 to 40,321 after that. The histories did not find the planner's bug or the deadlock above, which need longer or more exact sequences.
+
 ## Replaced tests
 
 Names omit `Test`. Tests that kept their name are not listed.
