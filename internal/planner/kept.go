@@ -60,18 +60,17 @@ func (s *survey) findTrees(proofs []*schema.TreeProof) (claimed, held *schema.Tr
 		if claimed == nil && sourceCount > 0 {
 			claimed = proof
 		}
-		if sourceCount > s.getMaxFaulty() || sourceCount == len(sources) && s.isLastResort(proof.Tree) {
+		if sourceCount > s.getMaxFaulty() || sourceCount == len(sources) && s.mayRestOnFewSources(proof.Tree) {
 			return claimed, proof
 		}
 	}
 	return claimed, nil
 }
 
-// isLastResort reports whether tree must be taken on the word of at most f sources. The other participants have
-// installed a later snapshot, whose entries no source has, and so can never confirm it. None may hold more entries than tree.
-func (s *survey) isLastResort(tree schema.Tree) bool {
-	confirming := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return hasAllTiles(status) || status.LogSize <= tree.Size })
-	return len(confirming) <= s.getMaxFaulty() && len(s.selectHoldersBeforeGap(tree)) == 0
+// mayRestOnFewSources reports whether tree may be taken on the word of at most f sources. The others may never complete
+// their logs, since they cannot tell whether so few have pruned rightly. None of them may hold more entries than tree.
+func (s *survey) mayRestOnFewSources(tree schema.Tree) bool {
+	return len(selectHolders(s.listParticipants(), tree)) > s.getMaxFaulty() && len(s.selectHoldersBeforeGap(tree)) == 0
 }
 
 // selectHoldersBeforeGap returns the participants that claim entries after tree, although they are no sources.
@@ -87,7 +86,7 @@ func (s *survey) explainUnverifiedEntries(kept schema.Tree) string {
 	case s.lacksCompleteLog():
 		return gapWarning
 	case len(sources) <= s.getMaxFaulty():
-		return fmt.Sprintf("only %s claim a log without a gap, so the first %d entries rest on their word; prefer a mirror that has as many", formatNames(sources), kept.Size)
+		return fmt.Sprintf("only %s claim a log without a gap, so the first %d entries rest on their word; keep every mirror until `septet audit` passes", formatNames(sources), kept.Size)
 	default:
 		return ""
 	}

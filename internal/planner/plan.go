@@ -106,7 +106,7 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 	}
 	s.listMembers(plan)
 	d.warning = s.explainUnverifiedEntries(plan.Kept)
-	if knownSize := p.findKnownSize(plan); d.warning != "" || knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
+	if knownSize := p.findKnownSize(plan); s.lacksCompleteLog() || knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
 		if d.claimed != held {
 			d.err = s.explainUnconfirmedTree(d.claimed)
 			return d

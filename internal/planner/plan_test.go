@@ -230,11 +230,15 @@ func TestLiarsWithTheOnlyCompleteLogsNeitherChooseTheKeptTreeNorHideAGap(t *test
 	f := newFixture(t)
 	earlySize, head := f.log.Chain.GetStartSize(f.log.Chain.Epoch()), f.commitAt(allReplicas...)
 	f.editReplicas(func(r *fakeReplica) { r.status.LacksTiles, r.status.SizeBeforeGap = true, earlySize+1 }, 1, 2, 3, 4, 5)
-	f.requireRefusal(Options{}, Lagging, "--abandon r6,r7")
+	var warning string
+	storeWarning := func(text string) { warning = text }
+	// That plan drops nothing, and r6 and r7 may be correct members that have pruned.
+	if f.requireSizes(Options{OnWarning: storeWarning}, head.Size, 0); !strings.Contains(warning, "only r6, r7") {
+		t.Errorf("the warning is %q, expected one that names r6 and r7", warning)
+	}
 	f.editReplicas(func(r *fakeReplica) { r.status.LogSize = earlySize }, 6, 7)
 	f.requireRefusal(withLoss, Lagging, "--abandon r6,r7")
-	var warning string
-	options := Options{Abandoned: []string{"r6", "r7"}, OnWarning: func(text string) { warning = text }}
+	options := Options{Abandoned: []string{"r6", "r7"}, OnWarning: storeWarning}
 	f.requireRefusal(options, LossNotAccepted, "has a gap")
 	options.AcceptsLoss = true
 	if f.requireSizes(options, head.Size, head.Size); !strings.Contains(warning, "has a gap") {

@@ -50,7 +50,7 @@ func (c *diskMaintenance) maintainLog() {
 	c.maintaining = true
 	// New entries are durable in the log's journal. Their compression can wait for a backlog to drain.
 	isIdle := !c.isBusy()
-	// The end of a backfill cannot: a recovery waits for it, and the requests of a halted cluster never drain.
+	// The end of a backfill cannot: a recovery counts only complete logs as sources, and the requests of a halted cluster never drain.
 	isBackfillUnsaved := !c.Ledger.Log.IsComplete() && len(c.Ledger.Log.NextMissing(1)) == 0
 	compress := isIdle || isBackfillUnsaved || c.executor.GetSize()-c.compressedSize >= maxUncompressedEntries
 	if compress {

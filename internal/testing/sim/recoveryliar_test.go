@@ -204,7 +204,7 @@ func TestSignersThatStopVotingDoNotStallTheNewEpoch(t *testing.T) {
 }
 
 // A halted learner is always busy with its own key rotation, and must still make the fetched tiles durable.
-func TestRecoveryWaitsForTheTilesThatTheOnlySurvivorsWithhold(t *testing.T) {
+func TestLearnersConfirmTheLogOnceTheOnlySurvivorsServeItsTiles(t *testing.T) {
 	cluster, workload := bootForRecovery(t)
 	survivors, learners := cluster.Replicas[:2], cluster.Replicas[2:]
 	workload.FloodRegistrations(learners[0], 600)
@@ -218,6 +218,9 @@ func TestRecoveryWaitsForTheTilesThatTheOnlySurvivorsWithhold(t *testing.T) {
 	requireNoPlan(t, cluster, planner.Options{}, planner.LossNotAccepted)
 	cluster.Lie(survivors)
 	require(t, cluster.RunFor(10*time.Second))
+	if getRecoveryStatus(t, learners[0]).LacksTiles {
+		t.Errorf("%s reports a gap, expected a complete log", learners[0].Name)
+	}
 	if plan := recoverCluster(t, cluster, planner.Options{}); plan.AcceptsLoss() {
 		t.Errorf("the plan has the lost size %d, expected no loss", plan.LostSize)
 	}

@@ -7,14 +7,16 @@ and `septet recover --accept-loss` planned to keep 37. Without the liars it plan
 
 **Cause.** A tree had to be held by all complete logs if there were at most f, so the liars alone sufficed. With no complete log, the planner ignored the gaps.
 
-**Fix.** More than f complete logs must hold the kept tree, so one of them is correct. The refusal names the claimants. Fewer suffice only if the others have a later snapshot, and hold no
-more entries before their gap; each member now reports that number, and the command warns. If no participant has a complete log, the plan needs `--accept-loss`, and the command names the gap.
+**Fix.** Each member reports how many entries it holds before its first gap. A tree rests on at most f complete logs only if no participant holds more, and the command then warns and names them.
+If no participant has a complete log, the plan needs `--accept-loss`, and the command names the gap. A learner now also stores the end of its backfill at once: it did so only when idle, and a halted learner never is.
 
-**Cost.** With only one or two survivors, a recovery waits until the learners have fetched the tiles that their snapshots skipped. At first it waited for ever: the tiles became durable only
-when the replica was idle, and a halted learner never is. The last tile now forces that write.
+| Failed attempt | Result |
+|---|---|
+| Always requiring more than f complete logs | Two correct survivors beside three learners with a liar's snapshot had no recovery. |
+| Requiring them unless the others have a later snapshot | Two correct survivors with a pruned log had none, since learners never take the word of so few that entries are pruned. |
 
-**Failed attempt.** Always requiring more than f. Two correct survivors beside three learners with a liar's snapshot then had no recovery, which `sim.LiarThatSuppliesPartOfALostBranchDoesNotStallARecovery` showed.
+**Limit.** Two survivors that claim the whole log and withhold entries look like two that have pruned. That plan drops nothing, and any copy can fill the gap later, so it gets only the warning.
 
 **Rejected.** Forbidding a restored learner the snapshot of fewer than three peers. If two correct survivors have pruned beyond the mirror, that snapshot is the only way to lose nothing.
 
-**Tests.** `planner.LiarsWithTheOnlyCompleteLogsNeitherChooseTheKeptTreeNorHideAGap`, `sim.RecoveryWaitsForTheTilesThatTheOnlySurvivorsWithhold`
+**Tests.** `planner.LiarsWithTheOnlyCompleteLogsNeitherChooseTheKeptTreeNorHideAGap`, `sim.LearnersConfirmTheLogOnceTheOnlySurvivorsServeItsTiles`
