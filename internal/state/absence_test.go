@@ -28,6 +28,7 @@ func (h *harness) signMaxAbsence(maxAbsence time.Duration) *schema.Request {
 }
 
 func TestAbsenceEndsAnEnrolmentOnlyIfTheGroupLimitsIt(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.skipAge(ReportedAbsence + day)
 	requireEqual(t, "reported groups", fmt.Sprint(h.getView().ListGroupsWithAbsentHosts()), "[web]")
@@ -42,6 +43,7 @@ func TestAbsenceEndsAnEnrolmentOnlyIfTheGroupLimitsIt(t *testing.T) {
 }
 
 func TestEnrolmentCanBeRepeatedAfterItsTokenHasExpired(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.skipAge(2 * schema.MaxValidity)
 	requireEqual(t, "token count", h.countRecords(kindToken), 0)
@@ -53,6 +55,7 @@ func TestEnrolmentCanBeRepeatedAfterItsTokenHasExpired(t *testing.T) {
 }
 
 func TestRevokedInstanceIsBlockedWhileItsHostIsEnrolled(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
 	h.skipAge(3 * day)
@@ -63,6 +66,7 @@ func TestRevokedInstanceIsBlockedWhileItsHostIsEnrolled(t *testing.T) {
 }
 
 func TestHostRevokedUnderVersion1ExpiresAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	principalCount := h.countRecords(kindPrincipal)
 	h.refuse(schema.Conflict, "state version 2", h.signMaxAbsence(day))
@@ -78,6 +82,7 @@ func TestHostRevokedUnderVersion1ExpiresAfterTheUpgrade(t *testing.T) {
 }
 
 func TestStateSizeIsFlatUnderChurn(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signMaxAbsence(day))
 	h.skipAge(retiredKeyRetention + 3*day)
@@ -106,6 +111,7 @@ func TestStateSizeIsFlatUnderChurn(t *testing.T) {
 }
 
 func TestRevokedHostIsRefusedWhileItsTokenIsUsable(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	token := h.makeToken("lasting", "web", 9)
 	token.Lifetime = MaxTokenLifetime
@@ -122,6 +128,7 @@ func TestRevokedHostIsRefusedWhileItsTokenIsUsable(t *testing.T) {
 }
 
 func TestKeyThatJoinedUnderVersion1StaysRetired(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
 	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAliasNeedsItsOwnGrant(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	signIssue := func(address string, options schema.EndpointOptions) *schema.Request {
 		issue := makeIssue("a", address)
@@ -56,6 +57,7 @@ func TestAliasNeedsItsOwnGrant(t *testing.T) {
 }
 
 func TestRenewalWithoutAnAddressKeepsNoEndpointOutsideTheGrant(t *testing.T) {
+	t.Parallel()
 	otherNetwork := makeGrant("web-*", "@wiki")
 	otherNetwork.Networks = []string{"192.168.0.0/16"}
 	for _, narrowed := range []schema.Grant{makeGrant("web-*"), otherNetwork} {
@@ -76,6 +78,7 @@ func (p *testProcess) signAliased(service, instance string, aliases ...string) *
 }
 
 func TestAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	requireServices := func(expected string) {
 		t.Helper()
@@ -99,6 +102,7 @@ func TestAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T) {
 }
 
 func TestSharedAliasesMatchTheirModel(t *testing.T) {
+	t.Parallel()
 	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 3))
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki", "@blog")}))
 	agents := []*testProcess{h.startProcess("h1", "agent"), h.startProcess("h2", "agent")}

@@ -27,6 +27,7 @@ func newOperatorHarness(t *testing.T) *harness {
 }
 
 func TestNewGroupDoesNotInheritHostsAndTokens(t *testing.T) {
+	t.Parallel()
 	h := newOperatorHarness(t)
 	h.accept(h.signAsAdmins(h.makeToken("old-token", "payments", 1)), h.sign("wiki", &schema.DeleteGroup{Group: "payments"}))
 	delayedToken := h.signAsAdmins(h.makeToken("delayed-token", "payments", 1))
@@ -43,6 +44,7 @@ func TestNewGroupDoesNotInheritHostsAndTokens(t *testing.T) {
 }
 
 func TestGroupOfAnOperatorIsWidenedOnlyAfterItsAdoption(t *testing.T) {
+	t.Parallel()
 	h := newOperatorHarness(t)
 	widening := &schema.SetGroup{Group: "payments", Grant: makeGrant("payments")}
 	h.refuse(schema.Conflict, "operator wiki has set group payments", h.signAsAdmins(widening))
@@ -53,6 +55,7 @@ func TestGroupOfAnOperatorIsWidenedOnlyAfterItsAdoption(t *testing.T) {
 }
 
 func TestTokenEndsWithTheKeyThatCreatedIt(t *testing.T) {
+	t.Parallel()
 	h := newOperatorHarness(t)
 	h.setOperator("wiki")
 	h.refuse(schema.Unauthorized, "no longer controls", h.signEnroll("wiki-token", "new-host", "new-host"))
@@ -61,6 +64,7 @@ func TestTokenEndsWithTheKeyThatCreatedIt(t *testing.T) {
 }
 
 func TestRevokeHostStaysWithinTheOperatorScope(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.setOperator("web", "web-*")
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "payments")}), h.sign("h1", makePaymentsIssue()))
@@ -73,6 +77,7 @@ func TestRevokeHostStaysWithinTheOperatorScope(t *testing.T) {
 }
 
 func TestPendingRequestDoesNotOverwriteAChangeThatItsAuthorHasNotSeen(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	for _, operation := range []schema.Operation{
 		&schema.SetParameters{Parameters: schema.DefaultParameters(time.Hour)},
@@ -93,6 +98,7 @@ func TestPendingRequestDoesNotOverwriteAChangeThatItsAuthorHasNotSeen(t *testing
 
 // A replica withholds a request of one process, and shows the next process of that host the same head.
 func TestRequestOfAnEarlierProcessDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
 	register := func(address string) schema.Operation { return &schema.Register{Name: makeName("a"), Address: address} }
 	deregister := &schema.Deregister{Name: makeName("a")}
 	for _, operations := range [][2]schema.Operation{
@@ -107,6 +113,7 @@ func TestRequestOfAnEarlierProcessDoesNotUndoALaterOne(t *testing.T) {
 }
 
 func TestGroupOfVersion1IsWidenedOnlyAfterItsAdoption(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.setOperator("wiki", "wiki-*")
 	h.accept(h.sign("wiki", &schema.SetGroup{Group: "payments", Grant: makeGrant("wiki-a")}))
@@ -118,6 +125,7 @@ func TestGroupOfVersion1IsWidenedOnlyAfterItsAdoption(t *testing.T) {
 }
 
 func TestLongValidityDoesNotHideThatTheAuthorIsUnauthorized(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signAsAdmins(&schema.SetAdmins{Admins: schema.Admins{Threshold: 2, Keys: h.genesis.Admins.Keys[1:]}}))
 	for _, author := range []string{"admin1", "stranger"} {
@@ -126,6 +134,7 @@ func TestLongValidityDoesNotHideThatTheAuthorIsUnauthorized(t *testing.T) {
 }
 
 func TestTokenListFollowsTheAuthorityOfItsAuthors(t *testing.T) {
+	t.Parallel()
 	h := newOperatorHarness(t)
 	describeTokens := func() string {
 		tokens, err := h.newReader(h.getView).ListTokens()

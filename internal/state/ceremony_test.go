@@ -44,6 +44,7 @@ func (h *harness) requireWaitingFor(expected ...schema.MemberID) {
 
 // A liar can post the last acknowledgement at any time, such as when the new member is down.
 func TestLateAcknowledgementStartsAnotherRound(t *testing.T) {
+	t.Parallel()
 	for name, delay := range map[string]time.Duration{"late": ActivationWindow + time.Millisecond, "after a correction of the clocks": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			h := newConfirmingHarness(t)
@@ -64,6 +65,7 @@ func TestLateAcknowledgementStartsAnotherRound(t *testing.T) {
 }
 
 func TestRoundWindowDoublesUpToItsLimit(t *testing.T) {
+	t.Parallel()
 	h := newConfirmingHarness(t)
 	for _, window := range []time.Duration{5 * time.Second, 10 * time.Second, 20 * time.Second, 40 * time.Second, 40 * time.Second} {
 		requireEqual(t, "RoundWindow of a restored state", h.restoreMachine().View().RoundWindow(), window)
@@ -78,6 +80,7 @@ func TestRoundWindowDoublesUpToItsLimit(t *testing.T) {
 }
 
 func TestLateAcknowledgementActivatesBeforeVersion3(t *testing.T) {
+	t.Parallel()
 	h := newConfirmingHarness(t, useVersion2)
 	h.now += toMilliseconds(2 * ActivationWindow)
 	h.postStep(1)
@@ -85,6 +88,7 @@ func TestLateAcknowledgementActivatesBeforeVersion3(t *testing.T) {
 }
 
 func TestAcceptedLogLossEndsWithItsChange(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	change := &schema.ChangeMembership{Remove: []string{"r4"}, Add: []schema.Member{h.makeMember("r5")}}
 	for _, accepts := range []bool{true, false, true} {
@@ -98,6 +102,7 @@ func TestAcceptedLogLossEndsWithItsChange(t *testing.T) {
 }
 
 func TestPendingMemberRequestsResharingsWithinAQuota(t *testing.T) {
+	t.Parallel()
 	signRequest := func(h *harness) *schema.Request {
 		return h.sign("r5", &schema.RequestResharing{LastCeremony: h.getView().LastCeremonyID()})
 	}

@@ -30,6 +30,7 @@ func (h *harness) signReplacement(remove string, add ...string) *schema.Request 
 }
 
 func TestFirstBoot(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	requireEqual(t, "log size", h.getView().LogSize(), 2)
 	requireEqual(t, "membership digest", h.getView().Seal().MembershipDigest, h.genesis.Membership().Digest(h.hash))
@@ -51,6 +52,7 @@ func TestFirstBoot(t *testing.T) {
 }
 
 func TestServiceOperationsNeedCertifiedQuorum(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
 	h.now += toMilliseconds(24 * time.Hour)
@@ -73,6 +75,7 @@ func TestServiceOperationsNeedCertifiedQuorum(t *testing.T) {
 }
 
 func TestTimeAndAge(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	skew, maxStep := toMilliseconds(h.genesis.Parameters.MaxClockSkew), h.genesis.Parameters.MaxAgeStep()
 	for _, step := range []struct {
@@ -98,6 +101,7 @@ func TestTimeAndAge(t *testing.T) {
 }
 
 func TestRenewalsAreOrderedAndLimited(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.refuse(schema.Unauthorized, "cannot renew", h.sign("r1", &schema.RenewTransport{Member: "r2", TransportKey: h.deriveKey("transport")}))
 	delayed := h.signRenewals(1)[0]
@@ -110,6 +114,7 @@ func TestRenewalsAreOrderedAndLimited(t *testing.T) {
 }
 
 func TestSigningKeyRotation(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	epoch := h.getView().Membership().Epoch
 	h.accept(h.signRotation("r1", "key1"), h.signRotation("r2", "other"), h.signAsAdmins(&schema.SetMemberAddress{Member: "r3", Address: "10.9.9.9:1"}))
@@ -135,6 +140,7 @@ func TestSigningKeyRotation(t *testing.T) {
 }
 
 func TestScheduledRotationAndResharing(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	parameters, first := h.genesis.Parameters, h.getView().Sharing()
 	parameters.KeyRotationInterval, parameters.ShareRefreshInterval = time.Minute, time.Minute
@@ -156,6 +162,7 @@ func TestScheduledRotationAndResharing(t *testing.T) {
 }
 
 func TestMembershipChangeActivatesWithItsSharing(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.refuse(schema.Conflict, "3 members", h.signReplacement("r4"))
 	h.refuse(schema.NotFound, "r9", h.signReplacement("r9", "r5"))
@@ -184,6 +191,7 @@ func TestMembershipChangeActivatesWithItsSharing(t *testing.T) {
 }
 
 func TestMemberIsReplacedUnderItsNameBeforeFirstSharing(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.runCeremony("r4")
 	replacement := h.makeMember("r4")
@@ -196,6 +204,7 @@ func TestMemberIsReplacedUnderItsNameBeforeFirstSharing(t *testing.T) {
 }
 
 func TestAdminThreshold(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.refuse(schema.Unauthorized, "1 admins have signed", h.sign("admin1", &schema.RefreshShares{}))
 	h.refuse(schema.Unauthorized, "1 admins have signed", h.sign("admin1", &schema.RevokeHost{Host: "h1"}))
@@ -212,6 +221,7 @@ func TestAdminThreshold(t *testing.T) {
 }
 
 func TestStateVersionRisesOnlyWhenAllMembersSupportIt(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	parameters := h.genesis.Parameters
 	parameters.StateVersion = MaxStateVersion + 1

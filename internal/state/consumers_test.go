@@ -38,6 +38,7 @@ func (h *harness) checkConsumers(before *View) {
 }
 
 func TestEveryValidDomainGivesARootThatTheEpochChainAccepts(t *testing.T) {
+	t.Parallel()
 	longest := strings.Repeat("a.", schema.MaxDomainLength)[:schema.MaxDomainLength-1] + "a"
 	for _, domain := range []string{"a", "1", "1.2", "10.0.0.1", "xn--a.b-c", longest} {
 		for _, version := range []uint16{1, 2} {

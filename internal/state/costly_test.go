@@ -8,6 +8,7 @@ import (
 )
 
 func TestBatchExaminesFewCostlyRefusalsOfEachMember(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	agent := h.startProcess("h1", "agent")
 	h.accept(h.signAsAdmins(&schema.RefreshShares{}))
@@ -51,6 +52,7 @@ func TestRefusedRevocationReadsNoLeases(t *testing.T) {
 
 // Members may execute a decided batch on either side of an upgrade, and must derive the same entries.
 func TestCostlyRefusalsHideNoValidRequestBeforeVersion3(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, func(p *schema.Parameters) { p.StateVersion = 2 })
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"))
 	h.execute()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLargeServiceWithBothAddressFamiliesIsListed(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	register := func(number int, address string) *schema.Request {
 		return h.sign("h1", &schema.Register{Name: makeName(fmt.Sprint("i", number)), Address: address})
@@ -45,6 +46,7 @@ func TestLargeServiceWithBothAddressFamiliesIsListed(t *testing.T) {
 }
 
 func TestEndpointOptionsAreValidated(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.refuse(schema.Conflict, "state version 2", h.signMonitored("h1", "a", "10.0.0.1:1"))
 	for reason, ports := range map[string][]schema.NamedPort{
@@ -60,6 +62,7 @@ func TestEndpointOptionsAreValidated(t *testing.T) {
 
 // The incremental updates must give the leaves that an independent model derives, across every change of layout.
 func TestSectionsMatchTheirModel(t *testing.T) {
+	t.Parallel()
 	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 2))
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
 	const instanceCount = nametrie.SampleSize + 12

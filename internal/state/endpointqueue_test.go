@@ -51,6 +51,7 @@ func (h *harness) countWithdrawn() (count int) {
 }
 
 func TestLargeProcessIsWithdrawnWithinTheBudgetAndDelaysNoOther(t *testing.T) {
+	t.Parallel()
 	const count = endpointBudget + 2*registry.PageSize
 	h := newServingHarness(t)
 	controller, small := h.startProcess("h1", "controller"), h.startProcess("h1", "small")
@@ -100,6 +101,7 @@ func (h *harness) signMarks(count int) (requests []*schema.Request) {
 }
 
 func TestBatchMarksABoundedNumberOfIncarnations(t *testing.T) {
+	t.Parallel()
 	const count = 5 * schema.MaxIncarnationsPerPoll
 	h := newServingHarness(t)
 	h.startFleet(count)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestEndedTokenRepeatsOnlyItsOwnEnrolment(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "other", Grant: makeGrant("other")}))
 	h.accept(h.signAsAdmins(h.makeToken("other-token", "other", 1)), h.signAsAdmins(h.makeToken("second-token", "web", 1)))
@@ -20,6 +21,7 @@ func TestEndedTokenRepeatsOnlyItsOwnEnrolment(t *testing.T) {
 }
 
 func TestEnrolmentInADeletedGroupCannotBeRepeated(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signAsAdmins(&schema.DeleteGroup{Group: "web"}))
 	h.refuse(schema.Unauthorized, "deleted", h.signEnroll("token", "h1", "h1"))

@@ -17,6 +17,7 @@ func (h *harness) signHostRotation(oldKey, newKey string) *schema.Request {
 }
 
 func TestRevokedHostExpiresAndItsKeysStayRetired(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	hostCount, principalCount := h.countRecords(kindHost), h.countRecords(kindPrincipal)
 	withheld := h.signEnroll("token", "h3", "key-0")
@@ -40,6 +41,7 @@ func TestRevokedHostExpiresAndItsKeysStayRetired(t *testing.T) {
 }
 
 func TestDelayedRevocationSparesALaterHostOfTheSameName(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	delayed := h.signWithKey(h.deriveKey("admin1"), schema.MaxAdminValidity, &schema.RevokeHost{Host: "h1"})
 	delayed.Approve(h.hash, h.keys[h.deriveKey("admin2")])

@@ -21,6 +21,7 @@ func (h *harness) createLastingTokens(labels ...string) {
 func (h *harness) revokeHost(name string) { h.accept(h.signAsAdmins(&schema.RevokeHost{Host: name})) }
 
 func TestRepeatedEnrolmentDoesNotUnbarTheAdmittingToken(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.createLastingTokens("first", "second", "third")
 	for _, token := range []string{"first", "second", "first", "second", "third"} {
@@ -35,6 +36,7 @@ func TestRepeatedEnrolmentDoesNotUnbarTheAdmittingToken(t *testing.T) {
 }
 
 func TestTokenStaysBarredThroughLaterEnrolments(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.createLastingTokens("first")
 	h.accept(h.signMaxAbsence(day), h.signEnroll("first", "h3", "key-1"))
@@ -51,6 +53,7 @@ func TestTokenStaysBarredThroughLaterEnrolments(t *testing.T) {
 }
 
 func TestTokensOfAnEnrolmentAreBounded(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	for i := range maxEarlierTokens + 1 {
 		h.createLastingTokens(fmt.Sprint("token-", i))
@@ -62,6 +65,7 @@ func TestTokensOfAnEnrolmentAreBounded(t *testing.T) {
 }
 
 func TestNoTokenFromBeforeARevocationAdmitsTheName(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.createLastingTokens("unused")
 	h.accept(h.signAsAdmins(&schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h1"}}))
@@ -73,6 +77,7 @@ func TestNoTokenFromBeforeARevocationAdmitsTheName(t *testing.T) {
 }
 
 func TestAbsentHostCanBeRevokedWhileItsReleasedCertificatesAreValid(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, func(p *schema.Parameters) { *p = schema.DefaultParameters(5 * day) })
 	h.createLastingTokens("lasting")
 	h.accept(h.signMaxAbsence(day), h.signEnroll("lasting", "h3", "h3"))
@@ -86,6 +91,7 @@ func TestAbsentHostCanBeRevokedWhileItsReleasedCertificatesAreValid(t *testing.T
 }
 
 func TestTokenOfVersion1EndsWithThatVersion(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	parameters := schema.DefaultParameters(testLifetime)
 	useVersion2(&parameters)
@@ -99,6 +105,7 @@ func TestTokenOfVersion1EndsWithThatVersion(t *testing.T) {
 }
 
 func TestTokenKeyHasNoOtherRole(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	key := h.deriveKey("token")
 	member := h.makeMember("r5")
@@ -118,6 +125,7 @@ func TestTokenKeyHasNoOtherRole(t *testing.T) {
 }
 
 func TestRetiredHostKeyIsNeverEnrolledAgain(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signHostRotation("h1", "stolen"))
 	h.revokeHost("h1")
@@ -128,6 +136,7 @@ func TestRetiredHostKeyIsNeverEnrolledAgain(t *testing.T) {
 }
 
 func TestFingerprintsOverflowIntoChildPages(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	const count = 20 * fingerprintsPerPage
 	h.machine.runTransaction(func(transaction *transaction) {
@@ -141,6 +150,7 @@ func TestFingerprintsOverflowIntoChildPages(t *testing.T) {
 }
 
 func TestRevokeHostKeepsReleasedCertificatesOutsideTheOperatorScope(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.setOperator("web", "web-*")
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "payments")}))
@@ -155,6 +165,7 @@ func TestRevokeHostKeepsReleasedCertificatesOutsideTheOperatorScope(t *testing.T
 }
 
 func TestCertificateOfAnEarlierHostDoesNotBlockARevocation(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, func(p *schema.Parameters) { *p = schema.DefaultParameters(5 * day) })
 	h.setOperator("web", "web-*")
 	grant := makeGrant("payments")
@@ -170,6 +181,7 @@ func TestCertificateOfAnEarlierHostDoesNotBlockARevocation(t *testing.T) {
 }
 
 func TestLongValidityDoesNotLiftTheLimitOnCostlyRefusals(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	badVotes := h.startProcess("h1", "agent").collectOwnVotes(3)
 	badVotes.Votes[2].Signature[0]++
@@ -178,6 +190,7 @@ func TestLongValidityDoesNotLiftTheLimitOnCostlyRefusals(t *testing.T) {
 }
 
 func TestRevokedCertificateDoesNotBlockARevocation(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.setOperator("web", "web-*")
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "payments")}), h.sign("h1", makePaymentsIssue()))
@@ -187,6 +200,7 @@ func TestRevokedCertificateDoesNotBlockARevocation(t *testing.T) {
 }
 
 func TestRevokedHostLosesItsTokens(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.createLastingTokens("first", "second", "third", "unused")
 	h.accept(h.signEnroll("first", "h3", "h3"))
@@ -207,6 +221,7 @@ func TestRevokedHostLosesItsTokens(t *testing.T) {
 }
 
 func TestUpgradeDoesNotBarATokenFromAfterARevocation(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion2)
 	h.createLastingTokens("presented")
 	h.accept(h.signEnroll("presented", "h3", "h3"), h.signEnroll("presented", "h4", "h4"))

@@ -162,6 +162,7 @@ func (h *harness) countRecordsOfKinds(kinds ...recordKind) (count int) {
 }
 
 func TestRestartAdoptsInOneEntryAndWithdrawsNothing(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	h.accept(agent.signIssue("a", "10.0.0.1:1"), agent.signIssue("b", ""))
 	agent.requireRevision(false)
@@ -181,6 +182,7 @@ func TestRestartAdoptsInOneEntryAndWithdrawsNothing(t *testing.T) {
 }
 
 func TestAdoptionSucceedsOnceAndOnlyAfterSeeingTheMark(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	h.accept(agent.signRegister("a", "10.0.0.1:1"))
 	beforeMark := agent.signOpen()
@@ -196,6 +198,7 @@ func TestAdoptionSucceedsOnceAndOnlyAfterSeeingTheMark(t *testing.T) {
 }
 
 func TestMarkedProcessWithdrawsWhatIsStaleBeforeItReturns(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	h.accept(agent.signRegister("a", "10.0.0.1:1"), agent.signRegister("b", "10.0.0.1:2"), agent.signRegister("c", "10.0.0.1:3"))
 	agent.kill()
@@ -208,6 +211,7 @@ func TestMarkedProcessWithdrawsWhatIsStaleBeforeItReturns(t *testing.T) {
 }
 
 func TestAgentDoesNotKeepTheEndpointOfADeadProgram(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	program := h.startProcess("h1", "program")
 	h.accept(agent.signRegister("a", "10.0.0.1:1"))
@@ -220,6 +224,7 @@ func TestAgentDoesNotKeepTheEndpointOfADeadProgram(t *testing.T) {
 }
 
 func TestReplacedAddressReturnsWhenItsReplacementEnds(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*testProcess){
 		"mark":       (*testProcess).kill,
 		"deregister": func(p *testProcess) { p.accept(p.signDeregister("a")) },
@@ -243,6 +248,7 @@ func TestReplacedAddressReturnsWhenItsReplacementEnds(t *testing.T) {
 
 // A clone sends what a rebooted host would, so it takes over. The original must get its name back when the clone dies.
 func TestOriginalResolvesAgainAfterItsCloneDies(t *testing.T) {
+	t.Parallel()
 	h, original := newProcessHarness(t)
 	h.accept(original.signRegister("a", "10.0.0.1:1"))
 	clone := h.startProcess("h1", "agent")
@@ -258,6 +264,7 @@ func TestOriginalResolvesAgainAfterItsCloneDies(t *testing.T) {
 }
 
 func TestCommandReplacesAnEndpointUntilItsProcessRestoresIt(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	for _, command := range []func() *schema.Request{
 		func() *schema.Request { return h.sign("h1", makeIssue("a", "10.0.0.1:2")) },
@@ -284,6 +291,7 @@ func TestCommandReplacesAnEndpointUntilItsProcessRestoresIt(t *testing.T) {
 }
 
 func TestProcessDoesNotRemoveACommandsEndpointThatHasReplacedItsOwn(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	h.accept(agent.signRegister("a", "10.0.0.1:1"))
 	h.accept(h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:2"}))
@@ -296,6 +304,7 @@ func TestProcessDoesNotRemoveACommandsEndpointThatHasReplacedItsOwn(t *testing.T
 }
 
 func TestRegistrationLapsesWhileAnotherAuthorRenewsTheLease(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	h.accept(agent.signRegister("a", "10.0.0.1:1"))
 	h.advanceAge(time.Minute)
@@ -309,6 +318,7 @@ func TestRegistrationLapsesWhileAnotherAuthorRenewsTheLease(t *testing.T) {
 }
 
 func TestRenewalDropsARegisteredAddressThatIsNoLongerGranted(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	grant := makeGrant("web-*")
 	grant.Networks = []string{"10.0.0.8/29"}
@@ -319,6 +329,7 @@ func TestRenewalDropsARegisteredAddressThatIsNoLongerGranted(t *testing.T) {
 }
 
 func TestEndedIncarnationsLeaveTheState(t *testing.T) {
+	t.Parallel()
 	kinds := []recordKind{kindIncarnation, kindProcess, kindRegistration, kindIncarnationID, kindQueuedUpdate}
 	for name, end := range map[string]func(*testProcess){
 		"lapse":      func(p *testProcess) { p.kill(); p.advanceAge(3 * time.Minute) },
@@ -346,6 +357,7 @@ func TestEndedIncarnationsLeaveTheState(t *testing.T) {
 }
 
 func TestIncarnationsFollowTheHostKey(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	h.accept(agent.signRegister("a", "10.0.0.1:1"))
 	before := h.getView()
@@ -361,6 +373,7 @@ func TestIncarnationsFollowTheHostKey(t *testing.T) {
 }
 
 func TestHostAtTheLimitOfProcessesIsRefusedUntilOneIsMarked(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	var requests []*schema.Request
 	for number := range MaxLiveIncarnations - 1 {
@@ -377,6 +390,7 @@ func TestHostAtTheLimitOfProcessesIsRefusedUntilOneIsMarked(t *testing.T) {
 }
 
 func TestHostKeepsABoundedNumberOfRegistrations(t *testing.T) {
+	t.Parallel()
 	const processCount, instanceCount = 20, minSurplus / (20 - unchargedCertificates)
 	h, grant := newServingHarness(t), makeGrant("web-*")
 	grant.MaxInstances = instanceCount
@@ -395,6 +409,7 @@ func TestHostKeepsABoundedNumberOfRegistrations(t *testing.T) {
 }
 
 func TestOpeningHasARateLimitOfItsOwn(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	grant := makeGrant("web-*")
 	grant.OperationsPerMinute = 2
@@ -408,6 +423,7 @@ func TestOpeningHasARateLimitOfItsOwn(t *testing.T) {
 }
 
 func TestIndexesOfADatacenterFormFewRuns(t *testing.T) {
+	t.Parallel()
 	h, _ := newProcessHarness(t)
 	h.accept(h.sign("token", &schema.Enroll{Host: "h3", Datacenter: "east", HostKey: h.deriveKey("h3")}, "h3"))
 	var requests []*schema.Request
@@ -426,6 +442,7 @@ func TestIndexesOfADatacenterFormFewRuns(t *testing.T) {
 }
 
 func TestMarkingAnIncarnationNeedsAQuorumOfCurrentVotes(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	refuseEdited := func(code schema.RefusalCode, reason string, edit func(*schema.MarkIncarnationsDown)) {
 		t.Helper()
@@ -462,6 +479,7 @@ func (h *harness) requireHostProcesses(expected string) {
 }
 
 func TestInstanceMovesOnceEveryProcessOfItsHolderIsDown(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	program, taker := h.startProcess("h1", "program"), h.startProcess("h2", "agent")
 	certificate := h.accept(agent.signIssue("db-0", "10.0.0.1:1"))
@@ -489,6 +507,7 @@ func TestInstanceMovesOnceEveryProcessOfItsHolderIsDown(t *testing.T) {
 }
 
 func TestInstanceOfAHostThatHasRunSinceItsMarkDoesNotMove(t *testing.T) {
+	t.Parallel()
 	h, program := newProcessHarness(t)
 	h.refuse(schema.Conflict, "belongs to host h2", program.signIssue("other", "")) // h2 has never had a process
 	program.kill()
@@ -498,6 +517,7 @@ func TestInstanceOfAHostThatHasRunSinceItsMarkDoesNotMove(t *testing.T) {
 }
 
 func TestIncarnationsNeedStateVersion4AndReplaceSenders(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	for _, operation := range []schema.Operation{
 		&schema.OpenIncarnation{Process: "agent"}, &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Incarnation: 1}, &schema.Release{Name: makeName("a"), Incarnation: 1},
@@ -526,6 +546,7 @@ func TestIncarnationsNeedStateVersion4AndReplaceSenders(t *testing.T) {
 }
 
 func TestRefusedRequestThatIsWithheldUntilAMarkMovesNothing(t *testing.T) {
+	t.Parallel()
 	h, agent := newProcessHarness(t)
 	h.accept(agent.signIssue("db-0", "10.0.0.1:1"))
 	withheld := h.sign("h2", makeIssue("db-0", ""))
@@ -539,6 +560,7 @@ func TestRefusedRequestThatIsWithheldUntilAMarkMovesNothing(t *testing.T) {
 }
 
 func TestVersion3MarksDoNotMakeARunningHostDown(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signAsSender(firstProgram, "b", "10.0.0.1:2"), h.signAsSender(secondProgram, "c", "10.0.0.1:3"))
 	h.markDown("h1")
@@ -562,6 +584,7 @@ func TestVersion3MarksDoNotMakeARunningHostDown(t *testing.T) {
 }
 
 func TestIneffectiveRemovalIsChargedForTheRegistrationsThatItReads(t *testing.T) {
+	t.Parallel()
 	const processCount, requestCount = 600, 200
 	for name, signRemoval := range map[string]func(*testProcess, string) *schema.Request{"deregister": (*testProcess).signDeregister, "release": (*testProcess).signRelease} {
 		t.Run(name, func(t *testing.T) {

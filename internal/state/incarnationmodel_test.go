@@ -66,6 +66,7 @@ func (h *harness) checkIncarnations() {
 
 // The model derives every leaf, with indexes and revisions, from the log alone. The follower is restored from snapshots.
 func TestRandomProcessesMatchTheIndependentModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		if testing.Short() && seed%5 != 0 {
 			continue

@@ -27,6 +27,7 @@ func (h *harness) requireValidCertificate(tbs []byte, dnsName string) *x509.Cert
 }
 
 func TestIssueLogsCertificateAndRegisters(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	index := h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
 	certificate := h.requireValidCertificate(h.last.Outcomes[0].TBS, "a.web-shop.svc.example.test")
@@ -38,6 +39,7 @@ func TestIssueLogsCertificateAndRegisters(t *testing.T) {
 }
 
 func TestRenewalExtendsLeaseWithoutTouchingNames(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
 	for _, address := range []string{"10.0.0.1:80", "", "10.0.0.1:80"} {
@@ -49,6 +51,7 @@ func TestRenewalExtendsLeaseWithoutTouchingNames(t *testing.T) {
 }
 
 func TestInstanceBelongsToOneHostUntilLeaseLapses(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
 	h.advanceAge(testLifetime)
@@ -61,6 +64,7 @@ func TestInstanceBelongsToOneHostUntilLeaseLapses(t *testing.T) {
 }
 
 func TestRetryReturnsOriginalIndexUntilExpiry(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	requests := []*schema.Request{h.sign("h1", makeIssue("a", "")), h.sign("h1", makeIssue("a", "")), h.signAsAdmins(h.makeToken("other", "web", 1))}
 	first := h.accept(requests...)
@@ -78,6 +82,7 @@ func TestRetryReturnsOriginalIndexUntilExpiry(t *testing.T) {
 }
 
 func TestDelayedRegisterNeverUndoesDeregister(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	delayed := h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:80"})
 	h.accept(h.sign("h1", &schema.Deregister{Name: makeName("a")}))
@@ -89,6 +94,7 @@ func TestDelayedRegisterNeverUndoesDeregister(t *testing.T) {
 }
 
 func TestHostRequestsAreBoundedByGrant(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	grant := makeGrant("web-*")
 	grant.MaxInstances, grant.OperationsPerMinute = 1, 3
@@ -113,6 +119,7 @@ func TestHostRequestsAreBoundedByGrant(t *testing.T) {
 }
 
 func TestInvalidRequestsAreRefused(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.refuse(schema.Malformed, "not a DNS label", h.sign("h1", &schema.Register{Name: schema.InstanceName{Service: "r1.replica", Instance: "r1"}, Address: "10.0.0.1:80"}))
 	h.refuse(schema.Malformed, "not IP:port", h.sign("h1", makeIssue("a", "host:80")))
@@ -132,6 +139,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 }
 
 func TestEnrolment(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signAsAdmins(h.makeToken("once", "web", 1)), h.signAsAdmins(h.makeToken("revoked", "web", 1)))
 	h.refuse(schema.Unauthorized, "approval", h.sign("once", &schema.Enroll{Host: "h3", Datacenter: "west", HostKey: h.deriveKey("h3")}))
@@ -150,6 +158,7 @@ func TestEnrolment(t *testing.T) {
 }
 
 func TestHostKeyRotationKeepsInstances(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "")), h.sign("h1", &schema.RotateHostKey{NewKey: h.deriveKey("new")}, "new"))
 	h.refuse(schema.Unauthorized, "retired", h.sign("h1", makeIssue("a", "")))
@@ -161,6 +170,7 @@ func TestHostKeyRotationKeepsInstances(t *testing.T) {
 }
 
 func TestOperatorScope(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.SetOperator{Operator: "dba", Key: h.deriveKey("dba"), Services: []string{"db-*", "web-shop-x"}}))
 	for _, operation := range []schema.Operation{

@@ -9,6 +9,7 @@ import (
 
 // An expected failure: an outage should add at most MaxAgeStep to the log age. See journal/bugs/consensus/log-age-after-a-clock-jump.md.
 func TestKnownBugLeaderSplitsAnOutageIntoSeveralAgeSteps(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	skew, maxStep := toMilliseconds(h.genesis.Parameters.MaxClockSkew), h.genesis.Parameters.MaxAgeStep()
 	wallTime := testStart + toMilliseconds(time.Hour)

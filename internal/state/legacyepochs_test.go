@@ -18,6 +18,7 @@ func buildLostEpochsEntry(view *View, lostCount int64) *schema.LostEpochsEntry {
 }
 
 func TestLostEpochsEndAtTheSizeAndSlotOfTheBoundary(t *testing.T) {
+	t.Parallel()
 	for _, lostCount := range []int64{2, MaxBatchEntries, MaxBatchEntries + 1, 2*MaxBatchEntries + 2} {
 		h := newServingHarness(t, useVersion3)
 		machine, follower, entry := h.restoreMachine(), h.restoreMachine(), buildLostEpochsEntry(h.getView(), lostCount)
@@ -36,6 +37,7 @@ func TestLostEpochsEndAtTheSizeAndSlotOfTheBoundary(t *testing.T) {
 }
 
 func TestLostEpochsChangeOnlySigningKeys(t *testing.T) {
+	t.Parallel()
 	view := newServingHarness(t, useVersion3).getView()
 	for name, editEntry := range map[string]func(*schema.LostEpochsEntry){
 		"another address":  func(e *schema.LostEpochsEntry) { e.Next.Members[1].Address = "other.invalid:7700" },

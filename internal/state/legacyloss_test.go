@@ -54,6 +54,7 @@ func (h *harness) recordLoss(operation *schema.RecordLoss) {
 }
 
 func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	keptIndex := h.accept(h.sign("h1", makeIssue("kept", "")))
 	keptSize := h.getView().LogSize()
@@ -84,6 +85,7 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 
 // A client takes Superseded as proof that its request has not committed, and signs another.
 func TestCommittedRequestIsNeverSupersededByALoss(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	requests := []*schema.Request{h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.SetGroup{Group: "kept", Grant: makeGrant("kept")})}
 	h.accept(requests...)
@@ -99,6 +101,7 @@ func TestCommittedRequestIsNeverSupersededByALoss(t *testing.T) {
 }
 
 func TestRecordLossNeedsTheAdminsAMemberAndVersion3(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	size := h.getView().LogSize()
 	h.refuse(schema.Unauthorized, "1 admins have signed", h.sign("r1", h.signRecovery(size, size+99, "admin1")))
@@ -120,6 +123,7 @@ func (h *harness) raiseStateVersion() {
 }
 
 func TestUpgradeAfterALossRevokesNothingThatTheLogHasIssuedSince(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion2)
 	operation := h.signTruncation(h.getView().LogSize() + 1000)
 	h.publishNextRoot(0)
@@ -141,6 +145,7 @@ func TestUpgradeAfterALossRevokesNothingThatTheLogHasIssuedSince(t *testing.T) {
 }
 
 func TestUpgradeRevokesNothingOnceTheLostCertificatesHaveExpired(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion2)
 	operation := h.signTruncation(h.getView().LogSize() + 2)
 	h.advanceWithRenewals(h.getView().Parameters().CertificateLifetime + time.Hour)
@@ -151,6 +156,7 @@ func TestUpgradeRevokesNothingOnceTheLostCertificatesHaveExpired(t *testing.T) {
 
 // A view change can carry a batch over a truncation, to other indexes than it had on the dropped branch.
 func TestTruncationRevokesACertificateAtADroppedIndex(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	operation := h.signTruncation(h.getView().LogSize() + 100)
 	index := h.accept(h.sign("h1", makeIssue("carried", "")))
@@ -159,6 +165,7 @@ func TestTruncationRevokesACertificateAtADroppedIndex(t *testing.T) {
 }
 
 func TestTruncationThatWasNeverAppliedRevokesNoCertificate(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	operation := h.signTruncation(h.getView().LogSize() + 2)
 	index := h.accept(h.sign("h1", makeIssue("kept", "")))
@@ -168,6 +175,7 @@ func TestTruncationThatWasNeverAppliedRevokesNoCertificate(t *testing.T) {
 
 // A faulty leader can date a batch of its own before a recovery, and a view change can move a batch to other indexes.
 func TestCertificateBeforeRecordLossKeepsNoLostSerialValid(t *testing.T) {
+	t.Parallel()
 	for _, isTruncating := range []bool{false, true} {
 		for _, lostCount := range []int64{100, 2} { // the leader's batch has 2 entries
 			dropped, h := newServingHarness(t, useVersion3), newServingHarness(t, useVersion3)
@@ -186,6 +194,7 @@ func TestCertificateBeforeRecordLossKeepsNoLostSerialValid(t *testing.T) {
 }
 
 func TestLossRightAfterTheUpgradeRevokesEveryDroppedIndex(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion2)
 	h.raiseStateVersion()
 	operation := h.signRecovery(h.getView().LogSize(), h.getView().LogSize()+100, "admin1", "admin2")
@@ -195,6 +204,7 @@ func TestLossRightAfterTheUpgradeRevokesEveryDroppedIndex(t *testing.T) {
 }
 
 func TestOneMemberRevokesNoCertificateWithALossThatWasNeverApplied(t *testing.T) {
+	t.Parallel()
 	for _, isTruncating := range []bool{false, true} {
 		for _, isSameBatch := range []bool{false, true} {
 			h := newServingHarness(t, useVersion3)
@@ -219,6 +229,7 @@ func TestOneMemberRevokesNoCertificateWithALossThatWasNeverApplied(t *testing.T)
 }
 
 func TestOneVoteOpensANonTruncatingLossThatRevokesNoLoggedCertificate(t *testing.T) {
+	t.Parallel()
 	for _, hasEntryInLostRange := range []bool{false, true} {
 		h := newServingHarness(t, useVersion3)
 		keptIndex := h.accept(h.sign("h1", makeIssue("kept", "")))
@@ -237,6 +248,7 @@ func TestOneVoteOpensANonTruncatingLossThatRevokesNoLoggedCertificate(t *testing
 }
 
 func TestLossVoteUsesNoDroppedCRLNumber(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	operation := h.signTruncation(h.getView().LogSize() + 100)
 	h.accept(h.sign("h1", makeIssue("carried", "")))
@@ -249,6 +261,7 @@ func TestLossVoteUsesNoDroppedCRLNumber(t *testing.T) {
 }
 
 func TestVoteFromBeforeTheReturnedEntriesCountsOnlyOnceRepeated(t *testing.T) {
+	t.Parallel()
 	for _, lostCount := range []int64{100, 2} { // the returned batch has 2 entries
 		h := newServingHarness(t, useVersion3)
 		operation := h.signRecovery(h.getView().LogSize(), h.getView().LogSize()+lostCount, "admin1", "admin2")
@@ -275,6 +288,7 @@ func (h *harness) recordLongLoss(lostCount int64) int64 {
 
 // 160,000 certificates are one renewal of the largest supported fleet. Their batches add seals.
 func TestLossOfARenewalStormRevokesEverySerial(t *testing.T) {
+	t.Parallel()
 	const lostCount = 162_000
 	h := newServingHarness(t, useVersion3)
 	firstIndex := h.recordLongLoss(lostCount)
@@ -284,6 +298,7 @@ func TestLossOfARenewalStormRevokesEverySerial(t *testing.T) {
 }
 
 func TestLongLossCountsEarlierRevocationsTowardsItsLimit(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.recordLongLoss(30_000)
 	h.recordLongLoss(140_000)

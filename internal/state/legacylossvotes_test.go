@@ -19,6 +19,7 @@ func upgradeWithoutAdmin3(t *testing.T, signers ...string) (*harness, *schema.Re
 }
 
 func TestUpgradeRecordsALossThatEnoughRemainingAdminsHaveSigned(t *testing.T) {
+	t.Parallel()
 	h, operation := upgradeWithoutAdmin3(t, "admin1", "admin2", "admin3")
 	keptSize := operation.Recovery.Tree.Size
 	h.refuse(schema.Unauthorized, "not the key of an admin", h.sign("r1", h.signRecovery(keptSize, keptSize+100, "admin1", "h1")))
@@ -29,6 +30,7 @@ func TestUpgradeRecordsALossThatEnoughRemainingAdminsHaveSigned(t *testing.T) {
 }
 
 func TestOneMemberCannotRecordALossThatNeedsARemovedAdmin(t *testing.T) {
+	t.Parallel()
 	h, operation := upgradeWithoutAdmin3(t, "admin1", "admin3")
 	earlierRequest := h.sign("h1", makeIssue("earlier", ""))
 	h.accept(h.sign("r1", operation))
@@ -50,6 +52,7 @@ func upgradeWithReplacedSigners(t *testing.T) (*harness, *schema.RecordLoss) {
 }
 
 func TestVotesRecordALossWhoseSignersWereReplaced(t *testing.T) {
+	t.Parallel()
 	h, operation := upgradeWithReplacedSigners(t)
 	recovery := &operation.Recovery
 	lastIndex := recovery.Terms.LostSize - 1
@@ -64,6 +67,7 @@ func TestVotesRecordALossWhoseSignersWereReplaced(t *testing.T) {
 }
 
 func TestLossVotesOfAFaultyMemberAreBoundedAndSupersedeNothing(t *testing.T) {
+	t.Parallel()
 	h, operation := upgradeWithReplacedSigners(t)
 	signForgedVote := func(lostSize int64) *schema.Request {
 		return h.sign("r4", h.signRecoveryTerms(1, &schema.RecoveryTerms{Time: maxBatchTime, LostSize: lostSize}, "admin2"))
@@ -78,6 +82,7 @@ func TestLossVotesOfAFaultyMemberAreBoundedAndSupersedeNothing(t *testing.T) {
 }
 
 func TestLaterLossDoesNotEndTheVoteOnAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	earlier := h.signTruncation(h.getView().LogSize() + 2)
 	lostIndex, keptIndex := h.accept(h.sign("h1", makeIssue("other", ""))), h.accept(h.sign("h1", makeIssue("kept", "")))

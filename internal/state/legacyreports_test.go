@@ -10,6 +10,7 @@ import (
 )
 
 func TestLostSerialsStayRevokedForTheLifetimeThatACorrectMemberReports(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	lifetime, lostIndex := h.getView().Parameters().CertificateLifetime, h.getView().LogSize()+5
 	signReport := func(author string, reported time.Duration) *schema.Request {
@@ -31,6 +32,7 @@ func TestLostSerialsStayRevokedForTheLifetimeThatACorrectMemberReports(t *testin
 }
 
 func TestMemberIDsContinueAfterTheLostIDThatACorrectMemberReports(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	signReport := func(author string, lostID schema.MemberID) *schema.Request {
 		return h.sign(author, &schema.ReportLostMemberID{LastMemberID: lostID})
@@ -51,6 +53,7 @@ func TestMemberIDsContinueAfterTheLostIDThatACorrectMemberReports(t *testing.T) 
 }
 
 func TestLostRetirementIsRepeatedOnceACorrectMemberReportsIt(t *testing.T) {
+	t.Parallel()
 	for isCancelled, expected := range map[bool]string{false: "0 retired, 1 active", true: "0 active, 1 retired"} {
 		for isActivated, recovered := range map[bool]string{false: "0 active, 1 pending", true: "0 retiring, 1 active"} {
 			t.Run(fmt.Sprint(recovered, " to ", expected), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSharingIsRestoredOnlyByMoreThanFEqualVotes(t *testing.T) {
+	t.Parallel()
 	h, dropped := newServingHarness(t, useVersion3), newServingHarness(t, useVersion3)
 	first := h.getView().Sharing()
 	dropped.accept(dropped.signAsAdmins(&schema.RefreshShares{}))
@@ -38,6 +39,7 @@ func TestSharingIsRestoredOnlyByMoreThanFEqualVotes(t *testing.T) {
 }
 
 func TestOneSharingVoteCannotExhaustTheCeremonyIDs(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	active := h.getView().Sharing()
 	h.accept(h.sign("r1", &schema.RestoreSharing{Sharing: wire.Marshal(&dkg.Sharing{ID: math.MaxUint64, Roots: active.Roots, Groups: active.Groups})}))
@@ -45,6 +47,7 @@ func TestOneSharingVoteCannotExhaustTheCeremonyIDs(t *testing.T) {
 }
 
 func TestSharingWithoutARootIsRestoredOnlyAfterItsRetirement(t *testing.T) {
+	t.Parallel()
 	for retiredRoot := range schema.RootID(2) {
 		h, dropped := newServingHarness(t, useVersion3), newServingHarness(t, useVersion3)
 		for _, branch := range []*harness{h, dropped} {

@@ -31,6 +31,7 @@ func (h *harness) markDown(hosts ...string) {
 }
 
 func TestDownHostLeavesItsServicesUnlessNoneWouldRemain(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signMonitored("h2", "b", "10.0.0.2:1"), h.sign("h1", makeIssue("manual", "10.0.0.1:2")))
 	h.markDown("h1")
@@ -50,6 +51,7 @@ func TestDownHostLeavesItsServicesUnlessNoneWouldRemain(t *testing.T) {
 }
 
 func TestMarkingNeedsAQuorumOfCurrentVotes(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.sign("h2", makeIssue("b", "10.0.0.2:1")))
 	refuseEdited := func(code schema.RefusalCode, reason string, edit func(*schema.MarkHostsDown)) {
@@ -71,6 +73,7 @@ func TestMarkingNeedsAQuorumOfCurrentVotes(t *testing.T) {
 }
 
 func TestWithheldRequestsNeitherClearNorRepeatAMark(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signMonitored("h2", "b", "10.0.0.2:1"))
 	withheldUp, withheldRegister := h.sign("h1", &schema.MarkHostUp{}), h.signMonitored("h1", "c", "10.0.0.1:2")
@@ -84,6 +87,7 @@ func TestWithheldRequestsNeitherClearNorRepeatAMark(t *testing.T) {
 }
 
 func TestMarkFollowsTheKeyAndEndsWithTheEnrolment(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"))
 	h.markDown("h1")

@@ -10,6 +10,7 @@ import (
 
 // Every client verifies each epoch, and no epoch ever leaves the chain.
 func TestOneMemberEndsFewEpochsPerRotationInterval(t *testing.T) {
+	t.Parallel()
 	const attemptInterval, maxEpochCount = 10 * time.Minute, 16
 	h := newServingHarness(t)
 	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(6 * time.Hour)}))
@@ -27,6 +28,7 @@ func TestOneMemberEndsFewEpochsPerRotationInterval(t *testing.T) {
 }
 
 func TestScheduledRotationsLeaveTheQuotaForRejoining(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, func(p *schema.Parameters) { p.KeyRotationInterval = 10 * time.Second })
 	keyLabel := "r1"
 	rotateKey := func() {
@@ -48,6 +50,7 @@ func (h *harness) signResharingRequest(member string) *schema.Request {
 }
 
 func TestMemberRequestsResharingWithinItsQuota(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.refuse(schema.Unauthorized, "not the key of a member", h.signResharingRequest("h1"))
 	concurrent := h.signResharingRequest("r2")
@@ -64,17 +67,20 @@ func TestMemberRequestsResharingWithinItsQuota(t *testing.T) {
 }
 
 func TestMemberCannotRestartTheCeremonyThatRemovesIt(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signReplacement("r4", "r5"))
 	h.refuse(schema.Conflict, "not a recipient", h.signResharingRequest("r4"))
 }
 
 func TestVersion1RefusesARequestForResharing(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.refuse(schema.Unauthorized, "state version 1", h.signResharingRequest("r1"))
 }
 
 func TestVersion1AllowsFourRotationsInARow(t *testing.T) {
+	t.Parallel()
 	h, keyLabel := newServingHarness(t, useVersion1), "r1"
 	for range 4 {
 		h.accept(h.signRotation(keyLabel, keyLabel+"+"))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRequestDoesNotApplyToALaterMemberOfTheSameName(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(*schema.Parameters){"version 3": func(*schema.Parameters) {}, "replaced before the upgrade": useVersion2} {
 		t.Run(name, func(t *testing.T) {
 			h := newServingHarness(t, edit)
@@ -34,6 +35,7 @@ func TestRequestDoesNotApplyToALaterMemberOfTheSameName(t *testing.T) {
 }
 
 func TestRotationThatPredatesARequirementDoesNotClearIt(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	earlier := h.signRotation("r1", "leaked")
 	h.accept(h.signAsAdmins(&schema.RequireRotation{Member: "r1"}), earlier)
@@ -43,6 +45,7 @@ func TestRotationThatPredatesARequirementDoesNotClearIt(t *testing.T) {
 }
 
 func TestRotationsThatPredateARequirementUseTheQuota(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	var rotations []*schema.Request
 	for i, key := 0, "r1"; i <= rejoinBurst; i, key = i+1, fmt.Sprint("key", i) {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestOneChangeRemovesAllMembersThatAQuorumCanLack(t *testing.T) {
+	t.Parallel()
 	growToNine := func(h *harness) *harness {
 		for _, name := range []string{"r5", "r6", "r7", "r8", "r9"} {
 			h.accept(h.signAsAdmins(&schema.ChangeMembership{Add: []schema.Member{h.makeMember(name)}}))
@@ -27,6 +28,7 @@ func TestOneChangeRemovesAllMembersThatAQuorumCanLack(t *testing.T) {
 
 // A recovery continues a pending addition, which the admins may then repeat.
 func TestRepeatedAdditionNamesTheExistingMember(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	addition := &schema.ChangeMembership{Add: []schema.Member{h.makeMember("r5")}}
 	h.accept(h.signAsAdmins(addition))

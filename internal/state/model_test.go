@@ -13,6 +13,7 @@ import (
 
 // The model is written from docs/formats.md, so this test also holds that page to the rules.
 func TestRandomHistoriesMatchTheIndependentModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		if testing.Short() && seed%5 != 0 {
 			continue

@@ -24,6 +24,7 @@ func (h *harness) newReader(source func() *View) *Reader {
 }
 
 func TestReaderListsEveryInstanceWhileTheStateChanges(t *testing.T) {
+	t.Parallel()
 	const instanceCount = 10_000
 	h, chunkCount := newServingHarness(t), 0
 	h.machine.Execute(1, h.now, h.makeUnsignedIssues(0, instanceCount))
@@ -42,6 +43,7 @@ func TestReaderListsEveryInstanceWhileTheStateChanges(t *testing.T) {
 }
 
 func TestReaderRejectsAStateThatLacksARecord(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	earlier := h.getView()
 	h.accept(h.signEnroll("token", "h3", "h3"))
@@ -52,6 +54,7 @@ func TestReaderRejectsAStateThatLacksARecord(t *testing.T) {
 }
 
 func TestReaderRestoresTheNamesOfVersion1(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.setOperator("deploy", "web-*")
 	groups, err := h.newReader(h.getView).ListGroups()
@@ -62,6 +65,7 @@ func TestReaderRestoresTheNamesOfVersion1(t *testing.T) {
 }
 
 func TestReaderCountsTheEndpointsThatALookupReturns(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	requireNames := func(expected string) {
 		t.Helper()

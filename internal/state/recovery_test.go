@@ -100,6 +100,7 @@ func (h *harness) setLifetime(lifetime time.Duration) {
 }
 
 func TestLosslessRecoveryChangesOnlyTheEpochAndTheVersion(t *testing.T) {
+	t.Parallel()
 	for _, edit := range []func(*schema.Parameters){useVersion1, useVersion2, useVersion3, func(*schema.Parameters) {}} {
 		h := newServingHarness(t, edit)
 		h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:1")), h.signReplacement("r4", "r5"))
@@ -117,6 +118,7 @@ func TestLosslessRecoveryChangesOnlyTheEpochAndTheVersion(t *testing.T) {
 }
 
 func TestLossRevokesEveryLostIndexAndSupersedesEarlierRequests(t *testing.T) {
+	t.Parallel()
 	for _, lostCount := range []int64{0, 1, MaxBatchEntries - 2, MaxBatchEntries - 1, 2 * MaxBatchEntries, schema.MaxListedLoss} {
 		h, dropped := newBranches(t)
 		committed := h.sign("h1", makeIssue("kept", ""))
@@ -140,6 +142,7 @@ func TestLossRevokesEveryLostIndexAndSupersedesEarlierRequests(t *testing.T) {
 }
 
 func TestLongLossEndsEveryLostCertificateByReplacingTheRoot(t *testing.T) {
+	t.Parallel()
 	h, dropped := newBranches(t)
 	lost := dropped.issueUnsignedLeaf(makeIssueWithTerms("lost"))
 	plan := h.planRecovery(dropped)
@@ -162,6 +165,7 @@ func TestLongLossEndsEveryLostCertificateByReplacingTheRoot(t *testing.T) {
 }
 
 func TestLostSerialsStayRevokedUntilTheirCertificatesExpire(t *testing.T) {
+	t.Parallel()
 	for name, lengthen := range map[string]func(h, dropped *harness) *schema.RecoveryPlan{
 		"a raised lifetime": func(h, dropped *harness) *schema.RecoveryPlan {
 			dropped.setLifetime(3 * testLifetime)
@@ -197,6 +201,7 @@ func TestLostSerialsStayRevokedUntilTheirCertificatesExpire(t *testing.T) {
 }
 
 func TestRecoveryAdoptsTheMembersAndAdminsOfTheDroppedBranch(t *testing.T) {
+	t.Parallel()
 	h, dropped := newBranches(t)
 	dropped.accept(dropped.signReplacement("r4", "r5"))
 	dropped.runCeremony()
@@ -219,6 +224,7 @@ func TestRecoveryAdoptsTheMembersAndAdminsOfTheDroppedBranch(t *testing.T) {
 
 // Each step continues the previous one. A recovery from any of them to any later one must end as the later does.
 func TestRecoveryAdoptsTheRootsAtEveryStepOfARotation(t *testing.T) {
+	t.Parallel()
 	administer := func(operation schema.Operation) func(*harness) {
 		return func(h *harness) { h.accept(h.signAsAdmins(operation)) }
 	}
@@ -258,6 +264,7 @@ func TestRecoveryAdoptsTheRootsAtEveryStepOfARotation(t *testing.T) {
 }
 
 func TestFirstPublicationAfterARecoveryLacksARetiredOrRemovedRoot(t *testing.T) {
+	t.Parallel()
 	h, dropped := newBranches(t)
 	setExtraRoot := func(branch *harness, name, certificate string) {
 		branch.accept(branch.signAsAdmins(&schema.SetExtraRoot{ExtraRoot: schema.ExtraRoot{Name: name, Certificate: []byte(certificate)}}))
@@ -276,6 +283,7 @@ func TestFirstPublicationAfterARecoveryLacksARetiredOrRemovedRoot(t *testing.T) 
 }
 
 func TestRecoveryBeforeTheFirstRootBootsTheCluster(t *testing.T) {
+	t.Parallel()
 	steps := []func(*harness){func(h *harness) { h.execute() }, func(h *harness) { h.runCeremony() }, func(h *harness) { h.accept(h.sign("r1", h.makePublication())) }}
 	for stepCount := range steps {
 		h, dropped := newHarness(t), newHarness(t)
@@ -290,6 +298,7 @@ func TestRecoveryBeforeTheFirstRootBootsTheCluster(t *testing.T) {
 }
 
 func TestRecoveryWithinThePaddingOfAnotherKeepsItsRevocations(t *testing.T) {
+	t.Parallel()
 	h, dropped := newBranches(t)
 	first := h.planRecovery(dropped)
 	first.LostSize += 2 * MaxBatchEntries
@@ -302,6 +311,7 @@ func TestRecoveryWithinThePaddingOfAnotherKeepsItsRevocations(t *testing.T) {
 }
 
 func TestRecoveryClosesAnOpenLossOfVersion3(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	operation := h.signTruncation(h.getView().LogSize() + 3*MaxBatchRequests)
 	h.accept(h.sign("r1", operation))
@@ -313,6 +323,7 @@ func TestRecoveryClosesAnOpenLossOfVersion3(t *testing.T) {
 }
 
 func TestVersion4RefusesTheReportsOfVersion3(t *testing.T) {
+	t.Parallel()
 	h, dropped := newBranches(t)
 	h.recoverFrom(dropped)
 	for _, operation := range []schema.Operation{
@@ -324,6 +335,7 @@ func TestVersion4RefusesTheReportsOfVersion3(t *testing.T) {
 }
 
 func TestRecoveryEntryOutsideItsRangeDoesNotReplay(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(*schema.RecoveryPlan){
 		"a smaller kept tree": func(p *schema.RecoveryPlan) { p.Kept.Size-- },
 		"a larger kept tree":  func(p *schema.RecoveryPlan) { p.Kept.Size++ },
@@ -352,6 +364,7 @@ func TestRecoveryEntryOutsideItsRangeDoesNotReplay(t *testing.T) {
 }
 
 func TestOrdinaryTrafficLeavesTheControlRecordUnchanged(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.raiseStateVersion()
 	h.publishNextRoot(time.Hour)
@@ -365,6 +378,7 @@ func TestOrdinaryTrafficLeavesTheControlRecordUnchanged(t *testing.T) {
 
 // A key directory of versions 1 to 3 has only the sharing, the last member ID and the end of the last rotation.
 func TestLegacyControlKeepsDroppedRootsRetired(t *testing.T) {
+	t.Parallel()
 	endRotation := func(h *harness, isCancelled bool) *schema.ReportLostRetirement {
 		newest := h.getView().cluster.Root.Entry
 		retiredID := newest.Root
@@ -449,6 +463,7 @@ func FuzzRecoveryKeyState(f *testing.F) {
 
 // Consensus has decided the boundary, and no member has its link, so the recovery ends the same epoch.
 func TestRecoveryKeepsABoundaryWithoutALink(t *testing.T) {
+	t.Parallel()
 	for _, lostCount := range []int64{0, 2 * MaxBatchEntries} {
 		h := newServingHarness(t)
 		h.accept(h.signRotation("r2", "next"))
@@ -461,6 +476,7 @@ func TestRecoveryKeepsABoundaryWithoutALink(t *testing.T) {
 }
 
 func TestRequestOfABranchOfUnknownSizeIsSuperseded(t *testing.T) {
+	t.Parallel()
 	h, dropped := newBranches(t)
 	plan := h.planRecovery(dropped)
 	plan.ReplacesRoot = true

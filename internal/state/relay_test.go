@@ -25,6 +25,7 @@ func (h *harness) requireRelay(hostName string, expected bool) {
 }
 
 func TestOnlyALiteralGrantMakesARelay(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	register := h.makeRelayRegistration("h1")
 	h.accept(h.signWebGrant("*"))
@@ -44,6 +45,7 @@ func TestOnlyALiteralGrantMakesARelay(t *testing.T) {
 }
 
 func TestRelayHoldsOneEndpointAndNoCertificate(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signWebGrant(schema.RelayGrant, "*"))
 	name := h.makeRelayRegistration("h1").Name
@@ -56,6 +58,7 @@ func TestRelayHoldsOneEndpointAndNoCertificate(t *testing.T) {
 }
 
 func TestRelayEndsWithItsGrant(t *testing.T) {
+	t.Parallel()
 	for name, operation := range map[string]schema.Operation{
 		"narrower grant": &schema.SetGroup{Group: "web", Grant: makeGrant("*")},
 		"deleted group":  &schema.DeleteGroup{Group: "web"},
@@ -79,6 +82,7 @@ func TestRelayEndsWithItsGrant(t *testing.T) {
 }
 
 func TestVersion1HasNoRelays(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.refuse(schema.Conflict, "state version 2", h.signWebGrant(schema.RelayGrant))
 	h.accept(h.signWebGrant("*"))

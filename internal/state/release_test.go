@@ -11,6 +11,7 @@ import (
 func makeRelease(instance string) *schema.Release { return &schema.Release{Name: makeName(instance)} }
 
 func TestReleasedInstanceMovesAndFreesTheQuota(t *testing.T) {
+	t.Parallel()
 	h, grant := newServingHarness(t), makeGrant("web-*")
 	grant.MaxInstances = 1
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}), h.sign("h1", makeIssue("a", "10.0.0.1:80")))
@@ -26,6 +27,7 @@ func TestReleasedInstanceMovesAndFreesTheQuota(t *testing.T) {
 }
 
 func TestReleasedCertificatesStayRevocable(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]func(first, second int64) (schema.Operation, []int64){
 		"first host": func(first, _ int64) (schema.Operation, []int64) {
 			return &schema.RevokeHost{Host: "h1"}, []int64{first}
@@ -58,6 +60,7 @@ func TestReleasedCertificatesStayRevocable(t *testing.T) {
 }
 
 func TestReleasesDoNotLiftTheBoundOnCertificates(t *testing.T) {
+	t.Parallel()
 	h, grant := newServingHarness(t), makeGrant("web-*")
 	grant.MaxInstances = minSurplus / surplusPerInstance
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
@@ -77,6 +80,7 @@ func TestReleasesDoNotLiftTheBoundOnCertificates(t *testing.T) {
 }
 
 func TestOperatorRemovesAnInstanceWithoutBlockingIt(t *testing.T) {
+	t.Parallel()
 	for _, removal := range []schema.Operation{&schema.Deregister{Name: makeName("a")}, makeRelease("a")} {
 		h := newServingHarness(t)
 		h.setOperator("inside", "web-*")
@@ -95,6 +99,7 @@ func TestOperatorRemovesAnInstanceWithoutBlockingIt(t *testing.T) {
 }
 
 func TestVersion1RefusesReleasesAndOperatorRemovals(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")))
 	h.refuse(schema.Conflict, "state version 2", h.sign("h1", makeRelease("a")))
@@ -102,6 +107,7 @@ func TestVersion1RefusesReleasesAndOperatorRemovals(t *testing.T) {
 }
 
 func TestHolderReleasesARevokedInstance(t *testing.T) {
+	t.Parallel()
 	revokeFirstCertificate := func(h *harness) (first, second int64) {
 		grant := makeGrant("web-*")
 		grant.MaxInstances = 1

@@ -16,6 +16,7 @@ import (
 )
 
 func TestReplayNamesWhatIsWrong(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	unauthorized := schema.MarshalEntry(&schema.ChangeEntry{Request: *h.sign("h1", &schema.RevokeHost{Host: "h2"})})
 	result := h.machine.Execute(1, h.now+1000, h.verify(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.signAsAdmins(&schema.RevokeHost{Host: "h1"})))
@@ -133,6 +134,7 @@ func (h *harness) checkInvariants() {
 // The follower never sees the refused requests, is restored from snapshots and suffers failed
 // replays. It must still derive the same bytes.
 func TestRandomHistoriesAreDeterministic(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		h, random := newServingHarness(t), rand.New(rand.NewPCG(seed, 0))
 		hostKeys := []string{"h1", "h2", "h3"}
@@ -191,6 +193,7 @@ func (h *harness) replayHistoryInGroups(random *rand.Rand) {
 }
 
 func TestExpiryIsBoundedPerBatchAndSameAfterRestore(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	const count = 2*baseExpiryBudget + 100
 	h.machine.Execute(1, h.now, h.makeUnsignedIssues(0, count))
@@ -207,6 +210,7 @@ func TestExpiryIsBoundedPerBatchAndSameAfterRestore(t *testing.T) {
 }
 
 func TestBatchSkipsInvalidRequestsAndDuplicates(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	valid := h.sign("h1", makeIssue("a", "")).Marshal()
 	forged := bytes.Clone(valid)
@@ -224,6 +228,7 @@ func TestBatchSkipsInvalidRequestsAndDuplicates(t *testing.T) {
 
 // The root commits to every record, so a change here is a change of the state version.
 func TestGoldenStateRoot(t *testing.T) {
+	t.Parallel()
 	requireEqual(t, "state root of slot 0", newHarness(t, useVersion1).getView().Seal().StateRoot.String(), "3a11ed67f058b46da4c28883f784d8222b474541ae80ce06edd7fd4a8358a72c")
 }
 

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRetentionIsNotLoweredBelowTheLifetimeOfValidCertificates(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	signParameters := func(lifetime, retention time.Duration) *schema.Request {
 		parameters := schema.DefaultParameters(lifetime)

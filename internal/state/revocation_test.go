@@ -35,6 +35,7 @@ func (h *harness) requireRevoked(expected ...int64) {
 }
 
 func TestRevokeCertificate(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.requireRevoked()
 	index := h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.sign("h1", makeIssue("b", "10.0.0.2:80")))
@@ -62,6 +63,7 @@ func TestRevokeCertificate(t *testing.T) {
 }
 
 func TestRevokeInstanceCoversEveryPageAndIsPermanent(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	revocation := h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")})
 	h.refuse(schema.NotFound, "does not exist", revocation)
@@ -78,6 +80,7 @@ func TestRevokeInstanceCoversEveryPageAndIsPermanent(t *testing.T) {
 }
 
 func TestRevokeHost(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	first := h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:80")), h.sign("h2", makeIssue("b", "10.0.0.2:80")))
 	h.follower = h.restoreMachine()
@@ -94,6 +97,7 @@ func TestRevokeHost(t *testing.T) {
 }
 
 func TestRevocationListOutlastsTheRenewalOfEachCertificate(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.MaxClockSkew = time.Second })
 	listIndexes := map[int64]bool{}
 	for range 20 {
@@ -108,6 +112,7 @@ func TestRevocationListOutlastsTheRenewalOfEachCertificate(t *testing.T) {
 }
 
 func TestRevocationListIsRenewedAtHalfLifeBeforeVersion3(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion2)
 	first := h.getView().Publication().Lists[0]
 	h.now = first.Entry.NotBefore + toMilliseconds(testLifetime/2) - 1
@@ -119,6 +124,7 @@ func TestRevocationListIsRenewedAtHalfLifeBeforeVersion3(t *testing.T) {
 
 // The threshold applies to the next CRL's thisUpdate, which is MaxClockSkew before its batch.
 func TestRevocationListIsRenewedAtAQuarterOfItsLifetime(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	first := h.getView().Publication().Lists[0]
 	h.now = first.Entry.NotBefore + toMilliseconds(testLifetime/4+h.getView().Parameters().MaxClockSkew) - 1
@@ -129,6 +135,7 @@ func TestRevocationListIsRenewedAtAQuarterOfItsLifetime(t *testing.T) {
 }
 
 func TestClockJumpAndReturnLosesNothing(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	revoked := h.accept(h.sign("h1", makeIssue("a", "")), h.sign("h1", makeIssue("b", "10.0.0.2:80")))
 	h.accept(h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
@@ -146,6 +153,7 @@ func TestClockJumpAndReturnLosesNothing(t *testing.T) {
 }
 
 func TestRevocationListFollowsStateVersionAndLifetime(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	getAnnouncedIndex := func() int64 {
 		return (&names.Record{Endpoints: nametrie.ListEndpoints(h.getView().Names(), nametrie.RevocationListService)}).GetRevocationListIndex()
@@ -165,6 +173,7 @@ func TestRevocationListFollowsStateVersionAndLifetime(t *testing.T) {
 }
 
 func TestRevocationIsNotDatedAfterItsList(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
 	requireEqual(t, "revocation time", listRevocations(h.getView().records.Edit())[0].Time, h.getView().Publication().Lists[0].Entry.NotBefore)

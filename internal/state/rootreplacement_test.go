@@ -15,6 +15,7 @@ func (h *harness) replaceRoot() {
 }
 
 func TestReplacedRootHasTheSameKeyAnotherNameAndAnEmptyList(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	earlier, sharing := h.issueUnsignedLeaf(makeIssueWithTerms("a")), h.getView().Sharing()
 	h.accept(h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
@@ -37,6 +38,7 @@ func TestReplacedRootHasTheSameKeyAnotherNameAndAnEmptyList(t *testing.T) {
 }
 
 func TestReplacementTakesTheNewestUnretiredKeyAndErasesTheOther(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		prepare      func(*harness)
 		expectedKeys string
@@ -62,6 +64,7 @@ func TestReplacementTakesTheNewestUnretiredKeyAndErasesTheOther(t *testing.T) {
 }
 
 func TestReplacementsEvictTheOldestRetiredRoot(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	for range schema.MaxRoots {
 		h.replaceRoot()
@@ -70,6 +73,7 @@ func TestReplacementsEvictTheOldestRetiredRoot(t *testing.T) {
 }
 
 func TestReplacementNeedsVersion4(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.refuse(schema.Conflict, "needs state version 4", h.signAsAdmins(&schema.ReplaceRoot{}))
 }

@@ -53,6 +53,7 @@ func (h *harness) requireRoots(expected string) {
 }
 
 func TestRootRotationFollowsTheCertificates(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	epoch, firstIssuer := h.getView().Membership().Epoch, h.issueUnsignedLeaf(makeIssueWithTerms("a")).Issuer.String()
 	h.publishNextRoot(0)
@@ -78,6 +79,7 @@ func TestRootRotationFollowsTheCertificates(t *testing.T) {
 }
 
 func TestHostDoesNotPostponeTheActivationUnderALaterGenesis(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.publishNextRoot(0)
 	for range 2 {
@@ -88,6 +90,7 @@ func TestHostDoesNotPostponeTheActivationUnderALaterGenesis(t *testing.T) {
 }
 
 func TestHostDoesNotPostponeTheActivationUnderVersion4(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	parameters := *h.getView().Parameters()
 	parameters.StateVersion = 4
@@ -101,6 +104,7 @@ func TestHostDoesNotPostponeTheActivationUnderVersion4(t *testing.T) {
 }
 
 func TestOutdatedProgramPostponesTheActivation(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	parameters := *h.getView().Parameters()
 	parameters.StateVersion = 3
@@ -122,6 +126,7 @@ func TestOutdatedProgramPostponesTheActivation(t *testing.T) {
 }
 
 func TestActivationWaitsForTheDelayAndForLongerLifetimes(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 2 * testLifetime} {
 		h := newServingHarness(t)
 		h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime / 4)}))
@@ -134,6 +139,7 @@ func TestActivationWaitsForTheDelayAndForLongerLifetimes(t *testing.T) {
 }
 
 func TestRetireRootEndsARotationAtEachStep(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.refuse(schema.Conflict, "is active", h.signAsAdmins(&schema.RetireRoot{}))
 	h.refuse(schema.NotFound, "does not exist", h.signAsAdmins(&schema.RetireRoot{Root: 1}))
@@ -158,6 +164,7 @@ func TestRetireRootEndsARotationAtEachStep(t *testing.T) {
 }
 
 func TestRootOperationsNeedTheAdminsAndStateVersion2(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	for _, operation := range []schema.Operation{
 		&schema.RotateRoot{}, &schema.ActivateRoot{}, &schema.RetireRoot{}, &schema.SetExtraRoot{ExtraRoot: schema.ExtraRoot{Name: "a"}}, &schema.SetDistributionPoint{},
@@ -169,6 +176,7 @@ func TestRootOperationsNeedTheAdminsAndStateVersion2(t *testing.T) {
 }
 
 func TestExtraRootsAreBounded(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	signChange := func(name string, certificate ...byte) *schema.Request {
 		return h.signAsAdmins(&schema.SetExtraRoot{ExtraRoot: schema.ExtraRoot{Name: name, Certificate: certificate}})
@@ -186,6 +194,7 @@ func TestExtraRootsAreBounded(t *testing.T) {
 }
 
 func TestCertificateHasTheGrantedSubjectAndTheDistributionPoint(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.signAsAdmins(&schema.SetOperator{Operator: "ops", Key: h.deriveKey("ops"), Services: []string{"web-*"}}))
 	change := &schema.SetGroup{Group: "web", Grant: makeGrant("web-*")}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestMembershipChangesKeepKeyRotationsStaggered(t *testing.T) {
+	t.Parallel()
 	const phaseLength = 10 * time.Second
 	type change struct{ remove, add []string }
 	for name, changes := range map[string][]change{
@@ -45,6 +46,7 @@ func TestMembershipChangesKeepKeyRotationsStaggered(t *testing.T) {
 }
 
 func TestQuorumOfKeysOutlastsADayBeforeVersion3(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []int{4, 5, 7, 8, 11} {
 		for _, returnAge := range []time.Duration{0, 8 * day, 9*day + time.Hour, 11 * day} {
 			var s cluster
@@ -77,6 +79,7 @@ func TestQuorumOfKeysOutlastsADayBeforeVersion3(t *testing.T) {
 }
 
 func TestMembersRotateTheirKeysOneAtATime(t *testing.T) {
+	t.Parallel()
 	const interval = 70 * time.Second
 	h := newServingHarness(t, func(p *schema.Parameters) { p.KeyRotationInterval = interval })
 	for previousCount := 0; previousCount < 4; {

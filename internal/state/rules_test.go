@@ -16,6 +16,7 @@ func listRuleNames(rules *Rules) (names []string) {
 }
 
 func TestReleasedVersionsKeepTheirRuleCounts(t *testing.T) {
+	t.Parallel()
 	for version, expected := range []int{0, 0, 20, 36} {
 		requireEqual(t, fmt.Sprint("rule count of version ", version), len(listRuleNames(GetRules(uint16(version)))), expected)
 	}
@@ -23,5 +24,6 @@ func TestReleasedVersionsKeepTheirRuleCounts(t *testing.T) {
 
 // The batch that raises the version beyond this program's still executes, and the caller then stops.
 func TestUnknownVersionHasTheLatestRules(t *testing.T) {
+	t.Parallel()
 	requireEqual(t, "rules", GetRules(MaxStateVersion+1), GetRules(MaxStateVersion))
 }

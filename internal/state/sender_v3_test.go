@@ -23,6 +23,7 @@ func (h *harness) markSenderDown(id schema.SenderID) {
 }
 
 func TestSendersOfOneHostAreMarkedSeparately(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion3)
 	h.advanceAge(time.Second)
 	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"), h.signAsSender(firstProgram, "b", "10.0.0.1:2"), h.signAsSender(secondProgram, "c", "10.0.0.1:3"))
@@ -55,6 +56,7 @@ func newStandbyHarness(t *testing.T, ids ...schema.SenderID) *harness {
 }
 
 func TestStandbyKeepsTheEndpointOfItsPredecessor(t *testing.T) {
+	t.Parallel()
 	h := newStandbyHarness(t, firstProgram, secondProgram, firstProgram)
 	h.markSenderDown(firstProgram)
 	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.9:1")
@@ -63,6 +65,7 @@ func TestStandbyKeepsTheEndpointOfItsPredecessor(t *testing.T) {
 }
 
 func TestPausedProgramKeepsItsEndpoint(t *testing.T) {
+	t.Parallel()
 	h := newStandbyHarness(t, firstProgram, secondProgram)
 	h.markSenderDown(secondProgram)
 	h.accept(h.signAsSender(firstProgram, "a", "10.0.0.1:1"))
@@ -73,6 +76,7 @@ func TestPausedProgramKeepsItsEndpoint(t *testing.T) {
 }
 
 func TestCrashLoopDisplacesNoRunningProgram(t *testing.T) {
+	t.Parallel()
 	h := newStandbyHarness(t, firstProgram, secondProgram, 3, 4, 5, 6)
 	var silent []string
 	for _, id := range []schema.SenderID{firstProgram, 3, 4, 5, 6} {
@@ -84,6 +88,7 @@ func TestCrashLoopDisplacesNoRunningProgram(t *testing.T) {
 }
 
 func TestRenewalDropsAMarkedStandbyAfterItsLease(t *testing.T) {
+	t.Parallel()
 	h := newStandbyHarness(t, firstProgram, secondProgram)
 	h.markSenderDown(firstProgram)
 	for _, expected := range []int{1, 0} {
@@ -100,6 +105,7 @@ func (h *harness) signWithOptions(options *schema.EndpointOptions) *schema.Reque
 
 // The expected result does not depend on the model: one process runs throughout, and all others register its address and end.
 func TestEndpointStaysUntilItsLastProcessIsMarked(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		random, survivor := rand.New(rand.NewPCG(seed, 0)), schema.SenderID(seed%3)
 		h, running := newStandbyHarness(t), map[schema.SenderID]bool{}
@@ -136,6 +142,7 @@ func TestEndpointStaysUntilItsLastProcessIsMarked(t *testing.T) {
 }
 
 func TestProcessThatIsUnhealthyOrHasAnotherAddressIsNoStandby(t *testing.T) {
+	t.Parallel()
 	for _, id := range []schema.SenderID{0, firstProgram} {
 		for address, isUnhealthy := range map[string]bool{"10.0.0.1:1": true, "10.0.0.1:2": false} {
 			h := newStandbyHarness(t, id, secondProgram)
@@ -148,6 +155,7 @@ func TestProcessThatIsUnhealthyOrHasAnotherAddressIsNoStandby(t *testing.T) {
 }
 
 func TestHostIsAStandbyOnlyForItsLease(t *testing.T) {
+	t.Parallel()
 	h := newStandbyHarness(t, 0, firstProgram)
 	for range 2 {
 		h.advanceAge(70 * time.Second)
@@ -159,6 +167,7 @@ func TestHostIsAStandbyOnlyForItsLease(t *testing.T) {
 }
 
 func TestProgramClearsAHostMarkThatNoEndpointFollows(t *testing.T) {
+	t.Parallel()
 	for _, instance := range []string{"a", "other"} {
 		h := newStandbyHarness(t, 0)
 		h.markSenderDown(0)
@@ -172,6 +181,7 @@ func TestProgramClearsAHostMarkThatNoEndpointFollows(t *testing.T) {
 }
 
 func TestCrashLoopDoesNotExhaustTheSenderLimit(t *testing.T) {
+	t.Parallel()
 	h, grant := newServingHarness(t, useVersion3, func(parameters *schema.Parameters) { parameters.CertificateLifetime = time.Hour }), makeGrant("web-*")
 	grant.OperationsPerMinute = 2 * maxSenders
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
@@ -196,6 +206,7 @@ func TestCrashLoopDoesNotExhaustTheSenderLimit(t *testing.T) {
 }
 
 func TestSendersNeedStateVersion3(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.StateVersion = 2 })
 	h.accept(h.signAsSender(0, "a", "10.0.0.1:1"))
 	h.refuse(schema.Conflict, "state version 3", h.signAsSender(firstProgram, "a", "10.0.0.1:1"))
@@ -203,6 +214,7 @@ func TestSendersNeedStateVersion3(t *testing.T) {
 }
 
 func TestProgramsCannotExcludeTheAgentOfTheirHost(t *testing.T) {
+	t.Parallel()
 	h, grant := newServingHarness(t, useVersion3), makeGrant("web-*")
 	grant.MaxInstances, grant.OperationsPerMinute = 2*maxSenders, 2*maxSenders
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
@@ -217,6 +229,7 @@ func TestProgramsCannotExcludeTheAgentOfTheirHost(t *testing.T) {
 }
 
 func TestSendersMatchTheirModel(t *testing.T) {
+	t.Parallel()
 	h, random := newServingHarness(t, useVersion3, func(parameters *schema.Parameters) { parameters.CertificateLifetime = 2 * time.Minute }), rand.New(rand.NewPCG(1, 2))
 	ids := []schema.SenderID{0, firstProgram, secondProgram, 3, 4, 5, 6}
 	for step := range 1000 {
@@ -241,6 +254,7 @@ func TestSendersMatchTheirModel(t *testing.T) {
 }
 
 func TestSenderOfAHostWithTheLongestNameIsMarked(t *testing.T) {
+	t.Parallel()
 	h, name := newStandbyHarness(t), strings.Repeat("h", schema.MaxLabelLength)
 	h.accept(h.signEnroll("token", name, name))
 	h.accept(h.sign(name, &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{Sender: firstProgram, IsMonitored: true}}))

@@ -17,6 +17,7 @@ func (h *harness) signIssuesTogether(count int) (requests []*schema.Request) {
 }
 
 func TestRequestsOfOneSignatureCommitApart(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	requests := h.signIssuesTogether(5)
 	h.accept(requests[4])
@@ -27,11 +28,13 @@ func TestRequestsOfOneSignatureCommitApart(t *testing.T) {
 }
 
 func TestSharedSignatureNeedsVersion2(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t, useVersion1)
 	h.refuse(schema.Conflict, "state version 2", h.signIssuesTogether(2)[0])
 }
 
 func TestSignatureCacheChangesNoResult(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	requests := h.signIssuesTogether(7)
 	requests[2].Sequence++
@@ -56,6 +59,7 @@ func TestSignatureCacheChangesNoResult(t *testing.T) {
 }
 
 func TestSignatureCacheIsBounded(t *testing.T) {
+	t.Parallel()
 	cache := new(SignatureCache)
 	for i := range 2*signatureGenerationSize + 1 {
 		cache.addSignature(sharedSignature{saltedRoot: schema.Hash{byte(i), byte(i >> 8)}})
@@ -64,6 +68,7 @@ func TestSignatureCacheIsBounded(t *testing.T) {
 }
 
 func TestOnlyIssueMayShareASignature(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	issue := makeIssue("a", "")
 	requests := []*schema.Request{h.sign("h1", issue), h.sign("h1", &schema.Deregister{Name: issue.Name})}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSnapshotResumesAfterBadChunks(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	stale := h.getView()
 	h.machine.Execute(1, h.now, h.makeUnsignedIssues(0, 7000))
@@ -45,6 +46,7 @@ func TestSnapshotResumesAfterBadChunks(t *testing.T) {
 }
 
 func TestSnapshotDetectsEveryFlippedByte(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	restorer := h.newRestorer()
 	for chunk, err := range h.getView().SnapshotChunks() {
@@ -61,6 +63,7 @@ func TestSnapshotDetectsEveryFlippedByte(t *testing.T) {
 }
 
 func TestSnapshotRefusesProvenButTinyChunk(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	chunk := snapshotChunk{last: clusterKey}
 	var err error
@@ -73,6 +76,7 @@ func TestSnapshotRefusesProvenButTinyChunk(t *testing.T) {
 
 // A transfer requests later chunks in advance, and blames a source whose chunk starts at another cursor.
 func TestSnapshotRefusesProvenChunkWithAnExtraLeaf(t *testing.T) {
+	t.Parallel()
 	h := newServingHarness(t)
 	h.machine.Execute(1, h.now, h.makeUnsignedIssues(0, 7000))
 	chunk, records := h.getView().findChunk(SnapshotCursor{})
@@ -90,6 +94,7 @@ func TestSnapshotRefusesProvenChunkWithAnExtraLeaf(t *testing.T) {
 }
 
 func TestSnapshotRefusesSealedInvalidRecords(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	view, editor := *h.getView(), h.getView().records.Edit()
 	editor.Set(makeInstanceKey(makeName("a")), []byte("invalid"))

@@ -22,6 +22,7 @@ func (h *harness) countIssued(instanceID string, count int) (issuedCount int) {
 }
 
 func TestSurplusCertificatesAreBoundedAndBlockNoRenewal(t *testing.T) {
+	t.Parallel()
 	const requestCount = minSurplus + 100
 	grant := makeGrant("web-*")
 	grant.MaxInstances = 2

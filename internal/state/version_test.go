@@ -19,6 +19,7 @@ import (
 // Each file holds a random history with refused requests, as batches with 2-byte lengths. Each digest
 // is that of the entries which the release derives from the file. Neither may ever change.
 func TestVersion1RulesDeriveTheReleasedEntries(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, useVersion1)
 	file, err := os.ReadFile("testdata/version1-batches")
 	h.requireNoError(err)
@@ -27,6 +28,7 @@ func TestVersion1RulesDeriveTheReleasedEntries(t *testing.T) {
 
 // The history starts at state version 1, and covers three weeks of log age.
 func TestVersion2RulesDeriveTheReleasedEntries(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, useVersion1)
 	file := readCompressedFile(t, "testdata/version2-batches.gz")
 	requireEqual(t, "digest of the entries", h.executeRecordedBatches(file), "f211e1ec36a73b5912add2ec2c57870067a46a2ca8b41d49b5a54602e5b2be3a")
@@ -35,6 +37,7 @@ func TestVersion2RulesDeriveTheReleasedEntries(t *testing.T) {
 // The file holds the entries, with 2-byte lengths, of the logs that the tests of this package wrote at 846c52b0. They
 // include upgrades from versions 1 and 2, standbys, recorded losses, every report of a lost value and skipped epochs.
 func TestLogsOfVersion3Replay(t *testing.T) {
+	t.Parallel()
 	var machine *Machine
 	var batch [][]byte
 	logCount := 0

@@ -479,6 +479,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Tests and checkers
 
 - [A chaos test failed once after about 180 s, with a key rotation as its last output](testing/chaos-run-ends-after-rotation.md)
+- [The chaos run counted a signed loss as a violation when a survivor lagged](testing/chaos-survivors-lag-at-the-loss.md)
 - [The history checker refused the revocation of a carried certificate](testing/checker-carried-certificate-revoked.md)
 - [The history checker let an unapplied recovery revoke kept certificates](testing/checker-unapplied-recovery-excuses-revocation.md)
 - [Seeded bugs that passed their named tests](testing/seeded-bugs-survive.md)
