@@ -482,6 +482,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The chaos run counted a signed loss as a violation when a survivor lagged](testing/chaos-survivors-lag-at-the-loss.md)
 - [The history checker refused the revocation of a carried certificate](testing/checker-carried-certificate-revoked.md)
 - [The history checker let an unapplied recovery revoke kept certificates](testing/checker-unapplied-recovery-excuses-revocation.md)
+- [State version 4 removed or renamed 240 tests](testing/replaced-tests-of-version-4.md)
 - [Seeded bugs that passed their named tests](testing/seeded-bugs-survive.md)
 - [Tests that could be skipped silently in CI](testing/silent-test-skips.md)
 - [Three failing seeds that were blamed on the simulator](testing/simulator-wrong-seeds.md)
