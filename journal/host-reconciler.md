@@ -74,6 +74,14 @@ that a command replaces, and a request of an incarnation without a registration 
 My first heartbeat timer returned to the preferred replica after each success. Two silent liars would then have cost two timeouts in every round, and a
 pause of 13 s a mark. It now stays with the replica that delivers, for ten minutes.
 
+## Two wrong answers found by reading
+
+- A process without instances opened no incarnation, to save heartbeats. After a mark, its running host therefore stayed down, and another host could take and
+  revoke the instances of its commands. An agent, and a program that has ever opened one, now always does (`TestRunningProcessWithoutInstancesEndsItsMark`).
+- `SetAddress("")` on a stored credential left a command's endpoint: without an Issue the process had no registration, and the state took the request for that of
+  a process which gives the instance up. Sending it as a command would also have cleared the address of another live process for a second.
+  So `Deregister.KeepsInstance` says which is meant (`TestProcessThatKeepsAnInstanceRemovesACommandsEndpoint`).
+
 ## Limits
 
 - A recovery undoes a `Deregister` or `Release` of an endpoint that the process did not hold, as it does a command's. The redo log repeated those.

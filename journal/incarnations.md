@@ -73,6 +73,11 @@ Converting a million endpoints in the batch that raises the version is unbounded
 Treating them as commands' endpoints would keep those of a host that dies during the upgrade for six hours. So the raise converts nothing: old endpoints keep
 following the old marks, whose operations stay valid, until their processes register them again. The old detector therefore stays, in a package of its own.
 
+That left a wrong answer: an instance that left the agent's configuration across the raise was in no listing, so nobody released it, and it stayed a withdrawn
+endpoint (a member, if its service had no other) until its lease ended. The state does know one mapping: the sender 0 is the agent. So the agent's first incarnation
+adopts those endpoints, which is the work of one old mark, once per host. It also makes the raise cost one entry per agent in place of one per instance.
+Endpoints that are down are adopted as unhealthy, since an opening must not revive what the agent has not confirmed (`TestAgentAdoptsTheEndpointsOfVersion3`).
+
 ## Tests
 
 `TestRandomProcessesMatchTheIndependentModel` compares every leaf, with indexes and revisions, against the checker's model after each batch, while a follower is restored

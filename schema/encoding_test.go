@@ -51,7 +51,7 @@ var sampleOperations = []Operation{
 var optionalFields = []string{
 	"EndpointOptions.Sender", "Issue.Incarnation", "Register.Incarnation", "Deregister.Incarnation", "Release.Incarnation",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
-	"ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
+	"Deregister.KeepsInstance", "ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
@@ -119,6 +119,7 @@ func makeSamples() (samples []namedMessage) {
 	for _, operation := range []Operation{&Issue{AcceptsTerms: true, Incarnation: 1}, &Register{Incarnation: 2}, &Deregister{Incarnation: 3}, &Release{Incarnation: 4}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("%T with an incarnation", operation), &Request{Operation: operation}})
 	}
+	samples = append(samples, namedMessage{"Deregister that keeps the instance", &Request{Operation: &Deregister{Incarnation: 3, KeepsInstance: true}}})
 	withSender := makeFilled(&Register{})
 	withSender.Options = &EndpointOptions{Sender: 1}
 	samples = append(samples, namedMessage{"*schema.Register with a sender", &Request{Operation: withSender}})

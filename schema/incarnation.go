@@ -31,6 +31,10 @@ func codeUnlessZero[T ~int64 | ~uint64](c *Codec, value *T, marker string, codeV
 	}
 }
 
+// AgentProcess is the Process of an agent. Its first incarnation adopts the endpoints that follow the heartbeats of the
+// host itself, which state versions 2 and 3 have left.
+const AgentProcess = "agent"
+
 // OpenIncarnation starts an incarnation, whose registrations resolve while it sends heartbeats. Its host signs it.
 type OpenIncarnation struct {
 	removalPriority

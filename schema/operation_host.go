@@ -61,11 +61,15 @@ type Deregister struct {
 	Name InstanceName
 	// Incarnation is as in Issue.
 	Incarnation IncarnationID `json:",omitempty"`
+	// KeepsInstance says that the process still runs the instance. The request then removes a command's
+	// endpoint even if Incarnation has no registration. It needs state version 4.
+	KeepsInstance bool `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
 func (o *Deregister) Wire(c *Codec) {
 	codeOptionalIncarnation(c, &o.Incarnation)
+	c.Marker(&o.KeepsInstance, "\xfd")
 	o.Name.Wire(c)
 }
 

@@ -29,9 +29,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// processLabel lets an agent adopt the registrations of the last one on its host.
-const processLabel = "agent"
-
 // An agent is the state that its components share.
 type agent struct {
 	// host is the first configuration. The current services are in instances.
@@ -76,7 +73,7 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 	defer state.close()
 
 	settings.Logger, settings.KeepNamesFresh, settings.MirrorNames = logger, true, host.Agent.MirrorNames
-	cluster, err := blocking.NewSuccessor(settings, processLabel)
+	cluster, err := blocking.NewSuccessor(settings, schema.AgentProcess)
 	if err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ func (t *transaction) checkIncarnationRules(request *VerifiedRequest) *schema.Re
 	case *schema.Register:
 		options, needsIncarnations = o.Options, o.Incarnation != 0
 	case *schema.Deregister:
-		needsIncarnations = o.Incarnation != 0
+		needsIncarnations = o.Incarnation != 0 || o.KeepsInstance
 	case *schema.Release:
 		needsIncarnations = o.Incarnation != 0
 	case *schema.OpenIncarnation, *schema.MarkIncarnationsDown:
@@ -144,7 +144,8 @@ func (t *transaction) planOpenIncarnation(request *VerifiedRequest, o *schema.Op
 		refusal = refuseQuota(incarnationLimitDelay, "host %s has %d running processes, which is the limit", author.Name, author.LiveCount)
 	}
 	return func() {
-		if record.ID == 0 {
+		isFirst := record.ID == 0
+		if isFirst {
 			record.Index, record.Host, record.HostKey, record.Datacenter = t.allocateIndex(author.Datacenter), author.Name, author.Key, author.Datacenter
 		} else {
 			t.unlinkIncarnation(record)
@@ -161,6 +162,9 @@ func (t *transaction) planOpenIncarnation(request *VerifiedRequest, o *schema.Op
 			t.deleteDownLeaves(author)
 		}
 		author.LastRequestAge, author.HasOpened = t.seal.Age, true
+		if isFirst && o.Process == schema.AgentProcess && author.IsMonitored {
+			t.adoptHostEndpoints(author, record)
+		}
 		t.storeHost(author)
 	}, cmp.Or(checkNoApprovals(request), refusal, t.chargeOpening(author, grant))
 }

@@ -303,6 +303,47 @@ func TestProcessDoesNotRemoveACommandsEndpointThatHasReplacedItsOwn(t *testing.T
 	h.requireAddresses("web-shop", otherAddress)
 }
 
+func TestProcessThatKeepsAnInstanceRemovesACommandsEndpoint(t *testing.T) {
+	t.Parallel()
+	h, agent := newProcessHarness(t)
+	program := h.startProcess("h1", "program")
+	h.accept(h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1"}), program.signRegister("b", "10.0.0.1:2"))
+	for _, instance := range []string{"a", "b"} {
+		h.accept(h.sign("h1", &schema.Deregister{Name: makeName(instance), Incarnation: agent.id, KeepsInstance: true}))
+	}
+	h.requireAddresses("web-shop", "10.0.0.1:2", otherAddress)
+	h.requireModelAgrees()
+}
+
+// The agent finds in its listing an instance that has left its configuration across the raise, and releases it.
+func TestAgentAdoptsTheEndpointsOfVersion3(t *testing.T) {
+	t.Parallel()
+	for _, isMarked := range []bool{false, true} {
+		h := newServingHarness(t, useVersion3)
+		h.accept(h.signMonitored("h1", "a", "10.0.0.1:1"), h.signMonitored("h1", "removed", "10.0.0.1:2"), h.signMonitored("h2", "other", otherAddress))
+		h.accept(h.signAsSender(firstProgram, "program", "10.0.0.1:3"), h.sign("h1", &schema.Register{Name: makeName("command"), Address: "10.0.0.1:4"}))
+		members := []string{"10.0.0.1:1", "10.0.0.1:2", "10.0.0.1:3", "10.0.0.1:4", otherAddress}
+		if isMarked {
+			h.markDown("h1")
+			members = members[2:]
+		}
+		parameters := *h.getView().Parameters()
+		parameters.StateVersion = 4
+		h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+		h.startProcess("h1", "program").requireRegistrations()
+		agent := h.startProcess("h1", schema.AgentProcess)
+		h.requireAddresses("web-shop", members...)
+		_, registrations := h.readRegistrations("h1", schema.AgentProcess)
+		requireEqual(t, "count of adopted endpoints", len(registrations), 2)
+		h.requireModelAgrees()
+		h.accept(agent.signRelease("removed"), agent.signRegister("a", "10.0.0.1:1"))
+		_, isHeld := h.getView().FindInstance(makeName("removed"))
+		requireEqual(t, "lease of the removed instance", isHeld, false)
+		h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.1:3", "10.0.0.1:4", otherAddress)
+		h.requireModelAgrees()
+	}
+}
+
 func TestRegistrationLapsesWhileAnotherAuthorRenewsTheLease(t *testing.T) {
 	t.Parallel()
 	h, agent := newProcessHarness(t)
@@ -532,11 +573,11 @@ func TestIncarnationsNeedStateVersion4AndReplaceSenders(t *testing.T) {
 	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.1:2", "10.0.0.1:3", otherAddress)
 	h.refuse(schema.Conflict, "needs an incarnation", h.signMonitored("h1", "a", "10.0.0.1:1"))
 
-	agent := h.startProcess("h1", "agent")
-	h.accept(agent.signRegister("a", "10.0.0.1:1"))
+	program := h.startProcess("h1", "program") // An agent would adopt b.
+	h.accept(program.signRegister("a", "10.0.0.1:1"))
 	h.markDown("h1")
 	h.requireAddresses("web-shop", "10.0.0.1:1", "10.0.0.1:3", otherAddress)
-	agent.kill()
+	program.kill()
 	h.refuse(schema.Conflict, "belongs to host h1", h.sign("h2", makeIssue("a", "")))
 	h.markSenderDown(firstProgram)
 	h.requireAddresses("web-shop", otherAddress)

@@ -148,8 +148,8 @@ func (t *transaction) authorizeRemoval(request *VerifiedRequest, target *instanc
 }
 
 // planDeregister leaves a tombstone even for an unknown instance, whose Register may be delayed.
-func (t *transaction) planDeregister(request *VerifiedRequest, target *instance, id schema.IncarnationID) (effect, *schema.Refusal) {
-	r, refusal := t.authorizeRemoval(request, target, id, target.Address != "")
+func (t *transaction) planDeregister(request *VerifiedRequest, target *instance, o *schema.Deregister) (effect, *schema.Refusal) {
+	r, refusal := t.authorizeRemoval(request, target, o.Incarnation, target.Address != "")
 	if refusal == nil && r.host != nil {
 		refusal = t.chargeHost(r.host, r.grant)
 	}
@@ -161,7 +161,7 @@ func (t *transaction) planDeregister(request *VerifiedRequest, target *instance,
 			t.storeHost(r.host)
 		}
 		if r.incarnation != nil {
-			t.withdrawRegistration(target, r.host, r.incarnation)
+			t.withdrawRegistration(target, r.host, r.incarnation, o.KeepsInstance)
 		} else {
 			t.withdrawEndpoint(target)
 		}

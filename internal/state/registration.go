@@ -156,9 +156,10 @@ func (t *transaction) extendRegistration(r *leaseRequest, endAge time.Duration) 
 	t.setRegistrations(target, r.host, leases)
 }
 
-// withdrawRegistration clears the address that incarnation has registered. Only another live incarnation's endpoint, or a foreign one, remains.
-func (t *transaction) withdrawRegistration(target *instance, owner *host, incarnation *registry.Incarnation) {
-	leases, isForeign := slices.Clone(target.Registrations.listElements()), target.hasForeignEndpoint(incarnation)
+// withdrawRegistration clears the address that incarnation has registered. Only another live incarnation's endpoint remains,
+// and a foreign one unless the process keeps the instance.
+func (t *transaction) withdrawRegistration(target *instance, owner *host, incarnation *registry.Incarnation, keepsInstance bool) {
+	leases, isForeign := slices.Clone(target.Registrations.listElements()), !keepsInstance && target.hasForeignEndpoint(incarnation)
 	if position := target.findRegistration(incarnation); position >= 0 && leases[position].hasAddress() {
 		t.storeRegistration(target, &leases[position], "", nil)
 	} else {

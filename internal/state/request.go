@@ -129,7 +129,7 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 	case *schema.Register:
 		return t.planLease(request, target, o.Incarnation, o.Address, o.Options)
 	case *schema.Deregister:
-		return t.planDeregister(request, target, o.Incarnation)
+		return t.planDeregister(request, target, o)
 	case *schema.Release:
 		return t.planRelease(request, target, o.Incarnation)
 	case *schema.OpenIncarnation:

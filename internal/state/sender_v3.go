@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/nametrie"
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -295,4 +297,25 @@ func (t *transaction) planMarkSenderUp(request *VerifiedRequest, o *schema.MarkS
 		t.recordSenderRequest(request, record, o.Sender, true)
 		t.storeHost(record)
 	}, cmp.Or(checkNoApprovals(request), checkSequence(request, computeMaxSequenceBefore(downIndex), "sender", name), t.chargeHost(record, grant))
+}
+
+// adoptHostEndpoints makes each endpoint that follows only the mark of owner a registration of its agent, so that the agent
+// finds those that it no longer wants. One that is down becomes unhealthy, and so stays withdrawn. The caller then stores owner.
+func (t *transaction) adoptHostEndpoints(owner *host, agent *registry.Incarnation) {
+	for _, target := range t.listLeases(owner.Name) {
+		options := target.Options.Get()
+		if target.Address == "" || !options.IsMonitored || options.Sender != 0 || len(target.Standbys.listElements()) > 0 || nametrie.IsRelayService(target.Name.Service) {
+			continue
+		}
+		options.IsMonitored, options.IsUnhealthy = false, options.IsUnhealthy || target.IsHostDown
+		adopted := &options
+		if options.Equal(nil) {
+			adopted = nil
+		}
+		lease := registrationLease{Index: agent.Index, End: target.LeaseEnd}
+		t.storeRegistration(target, &lease, target.Address, adopted)
+		t.setRegistrations(target, owner, append(slices.Clone(target.Registrations.listElements()), lease))
+		t.storeInstance(target)
+	}
+	t.setDownIndex(owner, owner.DownIndex)
 }

@@ -165,7 +165,8 @@ func (r *Reconciler) handleListing(found *listing) {
 		r.process = r.drawProcessLabel()
 		r.handleListing(&listing{logSize: found.logSize})
 	case current == nil:
-		if r.replaceCommittedState(found, false); len(r.records) > 0 {
+		// A process that the cluster has seen, or will, must be live even without instances: its host is down otherwise.
+		if r.replaceCommittedState(found, false); len(r.records) > 0 || r.Process != "" || r.hasSentOpen {
 			r.openIncarnation(0)
 		} else {
 			r.enterState(stateIdle)

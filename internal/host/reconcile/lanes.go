@@ -151,7 +151,7 @@ func (r *Reconciler) startJob(rec *record, l *lane) {
 	case l == &r.releases:
 		operation = &schema.Release{Name: rec.name}
 	case target == nil:
-		operation = &schema.Deregister{Name: rec.name}
+		operation = &schema.Deregister{Name: rec.name, KeepsInstance: rec.owner != nil && !r.version3.isActive()}
 	default:
 		operation = &schema.Register{Name: rec.name, Address: target.Address, Options: &target.Options}
 	}

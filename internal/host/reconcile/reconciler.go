@@ -146,7 +146,7 @@ func (r *Reconciler) Unhold(name schema.InstanceName, owner Owner) {
 	}
 }
 
-// SetEndpoint makes endpoint the desired one of name. Nil also removes that of an ended process, and a command's if this one has a registration.
+// SetEndpoint makes endpoint the desired one of name. Nil also removes that of an ended process or a command.
 func (r *Reconciler) SetEndpoint(name schema.InstanceName, endpoint *Endpoint) {
 	rec := r.ensureRecord(name)
 	rec.isForced = rec.isForced || endpoint == nil

@@ -33,12 +33,44 @@ func refuseType[T schema.Operation](code schema.RefusalCode) func(schema.Operati
 	}
 }
 
-func TestProcessWithoutInstancesSendsNothing(t *testing.T) {
+func TestProgramWithoutInstancesSendsNothing(t *testing.T) {
 	m := newModel(t)
-	m.startAgent()
 	m.startProcess("")
 	if m.requireEntries(); len(m.heartbeats) > 0 {
 		t.Errorf("sent %d heartbeats, expected none", len(m.heartbeats))
+	}
+}
+
+// Without a live incarnation the host would stay marked down, and others could take the instances of its commands.
+func TestRunningProcessWithoutInstancesEndsItsMark(t *testing.T) {
+	m := newModel(t)
+	m.startAgent()
+	program := m.startProcess("")
+	m.startIdentity(program, "a", "x")
+	m.RunFor(time.Second)
+	program.Release(makeName("a"))
+	m.requireEntries(openEntry, openEntry, "Issue a x", "Deregister a", "Release a")
+	clear(m.incarnations) // An incarnation without registrations leaves the state with its mark.
+	m.commitChange()
+	m.requireEntries(openEntry, openEntry)
+}
+
+func TestOnlyAnOwnersRemovalKeepsTheInstance(t *testing.T) {
+	m := newModel(t)
+	r := m.startAgent("kept=", "removed=x")
+	m.skipEntries()
+	keepsInstance := map[string]bool{}
+	m.refuse = func(operation schema.Operation) *schema.Refusal {
+		if o, isDeregister := operation.(*schema.Deregister); isDeregister {
+			keepsInstance[o.Name.Instance] = o.KeepsInstance
+		}
+		return nil
+	}
+	r.SetEndpoint(makeName("kept"), nil)
+	r.Release(makeName("removed"))
+	m.RunFor(time.Minute)
+	if expected := map[string]bool{"kept": true, "removed": false}; !maps.Equal(keepsInstance, expected) {
+		t.Errorf("KeepsInstance by instance is %v, expected %v", keepsInstance, expected)
 	}
 }
 

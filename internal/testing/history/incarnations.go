@@ -194,8 +194,8 @@ func (l *lease) isForeignTo(owner *incarnation) bool {
 }
 
 // deregister applies a Deregister of owner.
-func (l *lease) deregister(owner *incarnation) {
-	isKept := l.isForeignTo(owner)
+func (l *lease) deregister(owner *incarnation, keepsInstance bool) {
+	isKept := !keepsInstance && l.isForeignTo(owner)
 	l.deleteRegistrations(owner, func(r *registration) bool { return r.owner != owner && r.owner.isDown })
 	for _, r := range l.registrations {
 		if r.owner == owner {

@@ -181,7 +181,10 @@ func (m *nameModel) applyHostRequest(r *request, author *host, age int64) {
 		}
 		l.holder, l.endAge, l.retentionEndAge, author.instances[r.name] = author, max(l.endAge, age+m.lifetime), age+instanceRetention, true
 	case tagOpenIncarnation:
-		m.openIncarnation(r, author)
+		isFirst := author.incarnations[r.subject] == nil
+		if m.openIncarnation(r, author); isFirst && r.subject == "agent" {
+			m.adoptHostEndpoints(author, m.incarnationsByID[r.index])
+		}
 	case tagRotateHostKey:
 		delete(m.hosts, r.author)
 		m.hosts[r.key] = author
@@ -201,7 +204,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 		l, owner := m.getLease(r.name), m.incarnationsByID[r.incarnation]
 		switch l.retentionEndAge = age + instanceRetention; {
 		case r.tag == tagDeregister && owner != nil:
-			l.deregister(owner)
+			l.deregister(owner, r.keepsInstance)
 		case r.tag == tagDeregister:
 			l.clearAddress()
 		case !l.releaseRegistration(owner):

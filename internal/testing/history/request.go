@@ -182,7 +182,10 @@ func (d *decoder) readOperation(r *request) {
 	case tagMarkIncarnationsDown:
 		_, r.pollSize, r.silentIndexes, r.votes = d.readFixed(8+32), d.readInt64(), d.readIndexSet(), readList(d, 16, (*decoder).readSilenceVote)
 	case tagDeregister, tagRelease:
-		r.incarnation, r.name = d.readOptionalIncarnation(), d.readInstanceName()
+		if r.incarnation = d.readOptionalIncarnation(); r.tag == tagDeregister {
+			d.input, r.keepsInstance = bytes.CutPrefix(d.input, []byte{0xfd})
+		}
+		r.name = d.readInstanceName()
 	case tagRevokeInstance:
 		r.name = d.readInstanceName()
 	case tagEnroll:

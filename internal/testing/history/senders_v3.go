@@ -151,3 +151,20 @@ func (m *nameModel) listDownLeaves() (leaves []trieLeaf) {
 	}
 	return leaves
 }
+
+// adoptHostEndpoints gives the first incarnation of an agent the endpoints that follow only its host.
+func (m *nameModel) adoptHostEndpoints(h *host, agent *incarnation) {
+	for name := range h.instances {
+		l := m.getLease(name)
+		if l.holder != h || l.address == "" || !l.isMonitored || l.sender != "" || len(l.standbys) > 0 || strings.HasPrefix(name.service, relayGrant) {
+			continue
+		}
+		adopted := &registration{agent, l.address, l.endpointOptions, l.endAge}
+		adopted.options.isMonitored, adopted.options.isUnhealthy = false, l.isUnhealthy || h.downIndex != 0
+		l.registrations, agent.leases[l], m.nextLapseAge = append(l.registrations, adopted), true, min(m.nextLapseAge, l.endAge)
+		l.showRegistration()
+	}
+	if !slices.ContainsFunc(m.listLeases(h), (*lease).followsHost) {
+		h.downIndex = 0
+	}
+}
