@@ -104,3 +104,53 @@ func TestRandomProcessesMatchTheIndependentModel(t *testing.T) {
 		})
 	}
 }
+
+// Marks and adoptions of processes with thousands of registrations exceed a batch's budget, in services that change
+// their layouts, while further requests overtake the queue.
+func TestBacklogOfEndpointsMatchesTheIndependentModel(t *testing.T) {
+	t.Parallel()
+	const instanceCount = endpointBudget + 1000
+	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 5))
+	grant := makeGrant("web-*", "@wiki")
+	grant.MaxInstances, grant.OperationsPerMinute = 2*instanceCount, 1_000_000
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+	processes := []*testProcess{h.startProcess("h1", "a"), h.startProcess("h1", "b"), h.startProcess("h1", "c")}
+	signRegistration := func(p *testProcess, number int) *schema.Request {
+		name := schema.InstanceName{Service: fmt.Sprint("web-", number%(10+number/40)), Instance: fmt.Sprint("i", number)}
+		options := &schema.EndpointOptions{IsUnhealthy: number%97 == 0, Aliases: []string{"wiki"}[:number%50/49], Ports: []schema.NamedPort{{Name: "p", Number: 1}}[:number%2]}
+		return p.signEndpoint(name, "10.0.0.1:80", options)
+	}
+	var batch []*schema.Request
+	for number := range instanceCount {
+		if batch = append(batch, signRegistration(processes[number%7/6], number)); len(batch) == 1024 || number == instanceCount-1 {
+			h.accept(batch...)
+			batch = nil
+		}
+	}
+	backlogCount := 0
+	for step := range 24 {
+		switch batch = nil; step % 6 {
+		case 0:
+			batch = append(batch, h.sign("r1", h.pollIndexes(3, 0, uint32(step/6%2))))
+		case 1 + step/6:
+			for _, p := range processes {
+				batch = append(batch, p.signOpen())
+			}
+		}
+		for range 20 {
+			p := processes[random.IntN(len(processes))]
+			if current, _ := h.readRegistrations(p.host, p.name); current != nil {
+				p.id = current.ID
+			}
+			batch = append(batch, signRegistration(p, random.IntN(instanceCount)))
+		}
+		random.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
+		if h.execute(batch...); h.getView().HasQueuedEndpoints() {
+			backlogCount++
+		}
+	}
+	if backlogCount < 8 {
+		t.Errorf("%d batches have left a backlog, expected at least 8", backlogCount)
+	}
+	h.requireModelAgrees()
+}

@@ -484,6 +484,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The history checker let an unapplied recovery revoke kept certificates](testing/checker-unapplied-recovery-excuses-revocation.md)
 - [State version 4 removed or renamed 240 tests](testing/replaced-tests-of-version-4.md)
 - [Seeded bugs that passed their named tests](testing/seeded-bugs-survive.md)
+- [The history checker accepted every name root after a backlog](testing/name-roots-after-a-backlog.md)
 - [Tests that could be skipped silently in CI](testing/silent-test-skips.md)
 - [Three failing seeds that were blamed on the simulator](testing/simulator-wrong-seeds.md)
 - [A test of the agent could not bind its status port](testing/test-status-port-in-use.md)

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 )
 
-// maxExactUpdateCount is the number of registrations that one batch certainly updates. With more, the endpoints
-// lag for some batches.
-const maxExactUpdateCount = 2048
+// lapseBudget is the number of records that an empty slot expires.
+const lapseBudget = 2048
 
 const indexesPerBlock = 64
 
@@ -43,13 +43,15 @@ type incarnationModel struct {
 	// openBlocks has, for each datacenter, the stack of its blocks with a free index.
 	openBlocks map[string][]uint64
 	blockCount uint64
-	// queued has the incarnations that this slot has adopted or marked.
-	queued []*incarnation
+	// queue has the adopted and marked incarnations whose endpoints are not all updated. UpdateCount counts those that are.
+	queue       map[*incarnation]queuedUpdate
+	updateCount int64
 	// No registration lapses before nextLapseAge has passed.
 	nextLapseAge int64
-	// backlog bounds the updates that the state has yet to make. After one, the model has only the endpoints right.
-	backlog       int
-	hasHadBacklog bool
+	// lapseBacklog bounds the lapses that the state has yet to apply. They share a budget with records that the model lacks,
+	// so after such a backlog it has the endpoints right, but not the incarnations' revisions and indexes.
+	lapseBacklog       int
+	hasHadLapseBacklog bool
 }
 
 func (d *decoder) readOptionalIncarnation() int64 {
@@ -101,6 +103,7 @@ func (m *incarnationModel) deleteIncarnation(deleted *incarnation) {
 	if !slices.Contains(m.openBlocks[datacenter], block) {
 		m.openBlocks[datacenter] = append(m.openBlocks[datacenter], block)
 	}
+	delete(m.queue, deleted)
 	delete(m.incarnationsByIndex, deleted.index)
 	delete(m.incarnationsByID, deleted.id)
 	delete(deleted.host.incarnations, deleted.process)
@@ -110,18 +113,20 @@ func (m *incarnationModel) openIncarnation(r *request, author *host) {
 	opened := author.incarnations[r.subject]
 	if opened == nil {
 		opened = m.addIncarnation(author, r.subject)
+	} else {
+		m.queue[opened] = queuedUpdate{position: r.index}
 	}
 	delete(m.incarnationsByID, opened.id)
 	author.hasOpened = true
 	opened.id, opened.rank, opened.isDown, author.markIndex = r.index, min(cmp.Or(r.rank, r.index), r.index), false, 0
-	m.incarnationsByID[r.index], m.queued = opened, append(m.queued, opened)
+	m.incarnationsByID[r.index] = opened
 }
 
 func (m *incarnationModel) markIncarnationsDown(r *request, age int64, quorum int) {
 	for position, index := range r.silentIndexes {
 		marked := m.incarnationsByIndex[index]
 		if marked != nil && !marked.isDown && marked.id < r.pollSize && r.countVotes(position, age-voteValidity) >= quorum {
-			marked.isDown, marked.host.markIndex, m.queued = true, r.index, append(m.queued, marked)
+			marked.isDown, marked.host.markIndex, m.queue[marked] = true, r.index, queuedUpdate{position: r.index}
 		}
 	}
 }
@@ -167,6 +172,7 @@ func (l *lease) showRegistration() {
 	l.deleteRegistrations(nil, func(r *registration) bool { return r != best && r.owner.isDown })
 	if best.address != "" {
 		l.address, l.endpointOptions, l.standbys, l.isOptional, l.shown = best.address, best.options, nil, false, best.owner
+		l.isShownDown = best.owner.isDown
 	} else if l.shown != nil {
 		l.address, l.shown = "", nil
 	}
@@ -174,6 +180,7 @@ func (l *lease) showRegistration() {
 
 // register applies an Issue or a Register of owner.
 func (m *nameModel) register(l *lease, r *request, owner *incarnation, age int64) {
+	isUnchanged := owner.leases[l] && len(l.registrations) == 1
 	if !owner.leases[l] {
 		l.registrations, owner.leases[l] = append(l.registrations, &registration{owner: owner}), true
 	}
@@ -181,11 +188,14 @@ func (m *nameModel) register(l *lease, r *request, owner *incarnation, age int64
 	own.endAge = max(own.endAge, age+m.lifetime)
 	m.nextLapseAge = min(m.nextLapseAge, own.endAge)
 	if r.address != "" {
+		isUnchanged = isUnchanged && own.address == r.address && reflect.DeepEqual(own.options, r.options)
 		own.address, own.options = r.address, r.options
 	} else if own.address != "" && !m.grants[owner.host.group].coversEndpoint(own.address, own.options.aliases) {
-		own.address, owner.isRevised = "", true
+		own.address, owner.isRevised, isUnchanged = "", true, false
 	}
-	l.showRegistration()
+	if !isUnchanged { // A renewal leaves a queued update to the queue.
+		l.showRegistration()
+	}
 }
 
 // isForeignTo reports whether a command has set the endpoint, and owner has no registration.
@@ -215,8 +225,8 @@ func (l *lease) releaseRegistration(owner *incarnation) (isKept bool) {
 	return isKept || owner != nil && slices.ContainsFunc(l.registrations, func(r *registration) bool { return !r.owner.isDown })
 }
 
-// settleIncarnations ends a slot with age, whose first entry is at firstIndex.
-func (m *incarnationModel) settleIncarnations(age, firstIndex int64) {
+// applyLapses deletes the registrations that end before age.
+func (m *incarnationModel) applyLapses(age int64) {
 	updated := map[*lease]bool{}
 	if age > m.nextLapseAge {
 		m.nextLapseAge = math.MaxInt64
@@ -233,14 +243,15 @@ func (m *incarnationModel) settleIncarnations(age, firstIndex int64) {
 			}
 		}
 	}
-	for _, owner := range m.queued {
-		maps.Copy(updated, owner.leases)
-	}
 	for l := range updated {
 		l.showRegistration()
 	}
-	m.backlog, m.queued = max(0, m.backlog+len(updated)-maxExactUpdateCount), nil
-	m.hasHadBacklog = m.hasHadBacklog || m.backlog > 0
+	m.lapseBacklog = max(0, m.lapseBacklog+len(updated)-lapseBudget)
+	m.hasHadLapseBacklog = m.hasHadLapseBacklog || m.lapseBacklog > 0
+}
+
+// settleIncarnations ends a slot whose first entry is at firstIndex.
+func (m *incarnationModel) settleIncarnations(firstIndex int64) {
 	var ended []*incarnation
 	for _, owner := range m.incarnationsByIndex {
 		if owner.isRevised {

@@ -79,7 +79,7 @@ func (c *checker) replayLog(log [][]byte) {
 	}
 	root, _ := x509.ParseCertificate(c.chain.getLatest().rootCertificate) // verifyWrite reports an invalid root.
 	roots, members, names := rootModel{}, newMemberModel(c.chain), newNameModel(c.chain.genesis.parameters)
-	var nextSampleSize int64
+	var nextSampleCount int64
 	for s, err := range decodeSlots(log) {
 		if err != nil {
 			c.recordResult(StableIndex, nil, fmt.Errorf("final log: %w", err))
@@ -94,15 +94,17 @@ func (c *checker) replayLog(log [][]byte) {
 		}
 		names.applySlot(s, c.chain.memberships[c.chain.findEpoch(s.size)].getQuorum())
 		isRootChecked := names.isExact()
-		// A large trie is sampled, at the cost of about one leaf per entry.
-		if !isRootChecked && s.size >= min(nextSampleSize, int64(len(log))) {
-			nextSampleSize, isRootChecked = s.size+int64(names.instanceCount), !names.hasOptionalEndpoint()
+		// A large trie is sampled, at the cost of about one leaf per entry or queued update.
+		if changeCount := s.size + names.updateCount; !isRootChecked && (changeCount >= nextSampleCount || s.size == int64(len(log))) {
+			nextSampleCount, isRootChecked = changeCount+int64(names.instanceCount), !names.hasOptionalEndpoint() && !names.hasHadLapseBacklog
 		}
 		if isRootChecked {
 			c.recordResult(Answers, nil, names.verifyRoot(s, c.chain.findNextMembership(s)))
 		}
 		for _, o := range lookups[s.size] {
-			c.recordResult(Answers, o, names.verifyAnswer(o))
+			if names.lapseBacklog == 0 {
+				c.recordResult(Answers, o, names.verifyAnswer(o))
+			}
 		}
 	}
 }

@@ -39,13 +39,17 @@ type host struct {
 }
 
 type lease struct {
+	service string
+	// order is that of an incarnation's leases in the queue.
+	order []byte
 	// holder is nil once the lease has ended.
 	holder *host
 	// address is empty without an endpoint.
 	address string
 	endpointOptions
-	// shown, unless nil, owns the registration that is the endpoint.
+	// shown, unless nil, owns the registration that is the endpoint. IsShownDown is its status when that was selected.
 	shown         *incarnation
+	isShownDown   bool
 	registrations []*registration
 	standbys      []standby
 	endAge        int64
@@ -86,7 +90,10 @@ func newNameModel(initial parameters) *nameModel {
 	return &nameModel{
 		parameters: initial, hosts: map[publicKey]*host{}, hostsByName: map[string]*host{}, grants: map[string]grant{},
 		tokenGroups: map[publicKey]string{}, leases: map[string]map[string]*lease{},
-		incarnationModel: incarnationModel{incarnationsByID: map[int64]*incarnation{}, incarnationsByIndex: map[uint64]*incarnation{}, openBlocks: map[string][]uint64{}},
+		incarnationModel: incarnationModel{
+			incarnationsByID: map[int64]*incarnation{}, incarnationsByIndex: map[uint64]*incarnation{}, openBlocks: map[string][]uint64{},
+			queue: map[*incarnation]queuedUpdate{},
+		},
 	}
 }
 
@@ -99,7 +106,7 @@ func (m *nameModel) getLease(name instanceName) *lease {
 	}
 	l := m.leases[name.service][name.instance]
 	if l == nil {
-		l = new(lease)
+		l = &lease{service: name.service, order: computeLeaseOrder(name)}
 		m.leases[name.service][name.instance] = l
 		m.instanceCount++
 	}
@@ -146,7 +153,9 @@ func (m *nameModel) applySlot(s slot, quorum int) {
 	if m.stateVersion > 1 {
 		m.revocationListIndex = max(m.revocationListIndex, s.revocationListIndex)
 	}
-	m.settleIncarnations(s.seal.age, s.size-int64(len(s.entries)))
+	m.applyLapses(s.seal.age)
+	m.updateQueuedEndpoints(s.size - 1)
+	m.settleIncarnations(s.size - int64(len(s.entries)))
 	m.age = s.seal.age
 }
 
@@ -236,7 +245,9 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 			l.endLease()
 		}
 		for _, ended := range m.incarnationsByIndex {
-			ended.isDown = ended.isDown || ended.host == revoked
+			if ended.host == revoked {
+				ended.isDown, m.queue[ended] = true, queuedUpdate{position: r.index}
+			}
 		}
 	case tagSetParameters:
 		m.parameters = r.parameters
@@ -251,15 +262,12 @@ func (m *nameModel) removeRelays(group string) {
 	}
 }
 
-// verifyAnswer compares a lookup under the current seal with the model.
+// verifyAnswer compares a lookup under the current seal with the model, which must have no lapseBacklog.
 func (m *nameModel) verifyAnswer(o *observation) error {
 	for _, instance := range slices.Sorted(maps.Keys(o.Endpoints)) {
 		if m.leases[o.Service][instance] == nil {
 			return fmt.Errorf("answer at size %d has instance %s of %s, which the log does not name", o.head.N, instance, o.Service)
 		}
-	}
-	if m.backlog > 0 {
-		return nil
 	}
 	members := m.listMembers(o.Service)
 	for _, instance := range slices.Sorted(maps.Keys(m.leases[o.Service])) {
@@ -302,7 +310,7 @@ func newSectionLeaf(kind byte, label string, name instanceName, address, datacen
 
 // verifyRoot compares the name root of s, the last slot applied, with the model's.
 func (m *nameModel) verifyRoot(s slot, members *membership) error {
-	if root := m.computeRoot(members); root != s.seal.nameRoot && !m.hasHadBacklog {
+	if root := m.computeRoot(members); root != s.seal.nameRoot {
 		return fmt.Errorf("seal at index %d has name root %v, expected %v from the entries", s.size-1, s.seal.nameRoot, root)
 	}
 	return nil

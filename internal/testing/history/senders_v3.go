@@ -71,7 +71,7 @@ func (h *host) getDownIndex(id string) int64 {
 
 func (l *lease) isDown() bool {
 	if l.shown != nil {
-		return l.shown.isDown
+		return l.isShownDown
 	}
 	return l.isMonitored && l.holder.getDownIndex(l.sender) != 0 && !slices.ContainsFunc(l.standbys, func(s standby) bool { return l.holder.getDownIndex(s.id) == 0 })
 }

@@ -12,7 +12,7 @@ simulator's 100 removed tests, and each replacement exists. The other is the clo
 | What | Missing check | Remedy |
 |---|---|---|
 | Tests on `mockcluster` | Its seals have state version 1 unless a test sets 2 or 3, and it has no incarnations. The agent's endpoint repair, conflict report and `UnhealthyInstanceYieldsToItsClone` therefore run only on the path for earlier versions. Version 4 has the reconciler's model, the simulator and `test/workloads`, which are other tests. | Give the mock incarnations, and run these under both versions. |
-| The history's `verifyRoot` | After one backlog of over 2,048 endpoint updates it accepts every later name root, and the report still counts each as checked. During the backlog `verifyAnswer` accepts omitted and altered endpoints. | Model the order of the queue, or count these as unchecked. |
+| The history's `verifyRoot` | [Fixed](name-roots-after-a-backlog.md) for queued updates. After more than 2,048 lapses at once, later name roots are still not compared, and no longer count as checked. | Give lapses a budget of their own. |
 | The history's `checkLostSerials` | One recovery that replaces the root disables it for the whole run, also for losses after that recovery. No chaos scenario replaces the root yet. | Exempt only the serial numbers before that recovery, as the simulator's `isRootReplacedAfter` does. |
 | `ReceiptLoaderReadsAPipeOnceAndVerifiesEachLoad` | Removed with its type. `recover` now loads each receipt once, but no test gives it a pipe. | Pass a FIFO to `recover --receipt`. |
 | `SharedAliasesMatchTheirModel`, `SectionsMatchTheirModel`, `AliasOmitsDownHostsUnlessNoneWouldRemain` | They moved to incarnations, so they no longer run with the host marks of version 3, which a fleet uses until it raises the version. | Run them under both. |
