@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -22,8 +23,10 @@ type Config struct {
 	// Replicas holds host:port addresses for the first contact. They need not be trustworthy.
 	Replicas []string
 	// Relays holds host:port addresses to use instead of the relays that the log lists for Datacenter.
-	// Lookups go through relays while one works, and every other call to the replicas. They need not be trustworthy.
+	// A host's calls go through relays while one works, and otherwise to the replicas. They need not be trustworthy.
 	Relays []string
+	// KnownRelays serve for the first contact, until a lookup or the StateFile supplies those of the log. A Token has some.
+	KnownRelays []Relay
 	// HostKey signs Issue, Register and Deregister, and authenticates lookups and other reads. A
 	// client that only administers the cluster sets an admin or operator key here, or none.
 	HostKey ed25519.PrivateKey
@@ -57,6 +60,9 @@ type Config struct {
 	// Logger gets failures in the background. If nil, they are discarded.
 	Logger *slog.Logger
 }
+
+// A Relay has the Address of a relay, and the Datacenter and host Name under which the log lists it. Both may be empty.
+type Relay = peers.Relay
 
 // A Client is safe for concurrent use. Its calls retry until they succeed, f+1 replicas reject
 // them or their context ends, so give each context a deadline.

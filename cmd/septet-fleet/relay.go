@@ -11,7 +11,9 @@ import (
 
 	"github.com/lomafreight/septet/client/hostconfig"
 	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/relay"
+	"github.com/lomafreight/septet/schema"
 )
 
 func newCorruptRelayCommand() *cobra.Command {
@@ -29,10 +31,11 @@ func newCorruptRelayCommand() *cobra.Command {
 			}
 			signals := make(chan os.Signal, 1)
 			signal.Notify(signals, syscall.SIGUSR1)
-			settings.AlterReply = func(payload []byte) {
-				if len(signals) > 0 {
-					payload[rand.IntN(len(payload))] ^= 1 << rand.IntN(8)
+			settings.Tamper = func(_ schema.PublicKey, _, reply protocol.Message, send func(protocol.Message)) {
+				if sync, isSync := reply.(*protocol.SyncReply); isSync && len(signals) > 0 {
+					sync.Payload[rand.IntN(len(sync.Payload))] ^= 1 << rand.IntN(8)
 				}
+				send(reply)
 			}
 			return relay.Run(command.Context(), settings)
 		},

@@ -41,10 +41,13 @@ type Config struct {
 
 	GenesisHash      schema.Hash
 	Replicas, Relays []string
-	HostKey          ed25519.PrivateKey
-	Datacenter       string
-	Chain            *verify.Chain
-	Head             *schema.Head
+	KnownRelays      []peers.Relay
+	// IsRelay makes the host call only replicas.
+	IsRelay    bool
+	HostKey    ed25519.PrivateKey
+	Datacenter string
+	Chain      *verify.Chain
+	Head       *schema.Head
 	// Validity must be positive.
 	Validity                    time.Duration
 	RevocationInterval          time.Duration
@@ -84,6 +87,7 @@ func New(config Config) (*Host, error) {
 	getHostKey := func() ed25519.PrivateKey { return h.Submitter.GetHostKey() }
 	h.Peers = peers.New(e, peers.Config{
 		Network: config.Network, Trust: store, GetHostKey: getHostKey, Replicas: config.Replicas, Relays: config.Relays, Datacenter: config.Datacenter, Storage: config.Storage,
+		KnownRelays: config.KnownRelays, IsRelay: config.IsRelay,
 	})
 	h.Reader = read.New(e, store, h.Peers, config.Validity)
 	h.Submitter = submit.New(e, submit.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, HostKey: config.HostKey, Validity: config.Validity})

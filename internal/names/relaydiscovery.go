@@ -6,25 +6,23 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
-// DiscoverRelays makes the Resolver use the relays that the log lists for datacenter. The list is part of its
-// syncs, and does not keep an idle Resolver syncing. After each change, updateTier gets the addresses, most
-// preferred first, and returns their Tier, or nil if there is none. See journal/relay-discovery.md.
-func (r *Resolver) DiscoverRelays(datacenter string, hostKey schema.PublicKey, updateTier func(addresses []string) Tier) error {
+// WatchRelays calls update with the relays that the log lists for datacenter, and again after each change. The list
+// is part of the Resolver's syncs, and does not keep an idle Resolver syncing. See journal/relay-discovery.md.
+func (r *Resolver) WatchRelays(datacenter string, update func([]schema.Endpoint)) error {
 	query := Query{Service: nametrie.GetRelayService(datacenter), All: true, AllowStale: true}
 	if err := query.Validate(); err != nil {
 		return err
 	}
-	r.relayQuery = query.normalize()
+	r.relayQueries = append(r.relayQueries, query.normalize())
 	var listed *Record
 	_, err := r.Watch(query, func(answer Answer, err error) {
 		if err == nil && (listed == nil || !slices.Equal(answer.Endpoints, listed.Endpoints)) {
 			listed = answer.Record
-			r.SetRelays(updateTier(RankRelays(listed.Endpoints, hostKey)))
+			update(listed.Endpoints)
 		}
 	})
 	return err
@@ -46,20 +44,13 @@ func RankRelays(relays []schema.Endpoint, hostKey schema.PublicKey) (addresses [
 	return addresses
 }
 
-// DescribeRankedRelay returns the calling.Replica for the relay at index in the result of RankRelays. The
-// resolvers of a failed relay spread over all the others.
-func DescribeRankedRelay[K comparable](key K, index int) calling.Replica[K] {
-	if index == 0 {
-		return calling.Replica[K]{Key: key, Distance: calling.Local}
-	}
-	return calling.Replica[K]{Key: key, Distance: calling.Remote}
-}
-
-// isIdle reports whether nothing but DiscoverRelays needs a sync.
+// isIdle reports whether nothing but WatchRelays needs a sync.
 func (r *Resolver) isIdle(v *view) bool {
 	return len(r.waiters) == 0 &&
-		!slices.ContainsFunc(v.subscribed, func(record *Record) bool { return record.query != r.relayQuery }) &&
-		!slices.ContainsFunc(r.watches, func(w *watch) bool { return w.query.normalize() != r.relayQuery || !w.query.AllowStale })
+		!slices.ContainsFunc(v.subscribed, func(record *Record) bool { return !slices.Contains(r.relayQueries, record.query) }) &&
+		!slices.ContainsFunc(r.watches, func(w *watch) bool {
+			return !slices.Contains(r.relayQueries, w.query.normalize()) || !w.query.AllowStale
+		})
 }
 
 // FindAddress returns the address of name in the mirror, or "" if it is absent. It fails unless the mirror is

@@ -99,8 +99,8 @@ type Resolver struct {
 	isPaced bool
 	cacheLimits
 	relays relayChoice
-	// relayQuery is that of DiscoverRelays, or zero.
-	relayQuery Query
+	// relayQueries are those of WatchRelays.
+	relayQueries []Query
 	// downstream is the Relay whose mirror this Resolver is, or nil.
 	downstream *Relay
 	// fallback, unless nil, has isFallback set. See fallback.go.

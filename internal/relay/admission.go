@@ -22,8 +22,8 @@ const (
 	checkInterval = 20 * time.Millisecond
 	keyInterval   = 200 * time.Microsecond
 	// maxQueuedPermits bounds one source's connections that await a check, and twice as many may wait in all.
-	// Each holds at most one call.
-	maxQueuedPermits = 4096
+	// Each holds at most maxWaitingCalls.
+	maxQueuedPermits, maxWaitingCalls = 4096, 8
 )
 
 // A permit is what a relay knows about the key of one connection.
@@ -36,8 +36,8 @@ type permit struct {
 	account schema.Hash
 	// mayBeRetired is set from the admission of another key of account to the result of the next check.
 	mayBeRetired bool
-	// waiting, unless nil, is the one call that awaits the check.
-	waiting func(*schema.Refusal)
+	// waiting holds the calls that await the check.
+	waiting []func(*schema.Refusal)
 }
 
 // keyPermits are the permits of open connections with one key.
@@ -94,12 +94,14 @@ func (a *admission) admit(p *permit, done func(*schema.Refusal)) {
 		done(nil)
 	case now < p.deniedUntil || p.key == schema.PublicKey{}:
 		done(refuseKey(p.key))
-	case p.waiting == nil && a.enqueue(p):
-		p.waiting = done
+	case len(p.waiting) < maxWaitingCalls && a.enqueue(p):
+		p.waiting = append(p.waiting, done)
 	default:
-		done(schema.Refuse(schema.Overloaded, "relay awaits the check of %d keys, and holds one call for each", a.queue.Len()))
+		done(schema.Refuse(schema.Overloaded, "relay awaits the check of %d keys, and holds %d calls for each", a.queue.Len(), maxWaitingCalls))
 	}
 }
+
+func (a *admission) isAdmitted(p *permit) bool { return a.scheduler.Now() < p.admittedUntil }
 
 func refuseKey(key schema.PublicKey) *schema.Refusal {
 	return schema.Refuse(schema.Unauthorized, "the connection's key %s is not enrolled", key)
@@ -147,9 +149,9 @@ func (a *admission) startCheck() {
 					a.indexPermit(p, accounts[index])
 				}
 			}
-			done := p.waiting
+			waiting := p.waiting
 			p.isQueued, p.mayBeRetired, p.waiting = false, false, nil
-			if done != nil {
+			for _, done := range waiting {
 				done(refusal)
 			}
 		}
@@ -190,7 +192,7 @@ func (a *admission) unindexPermit(p *permit) {
 	}
 }
 
-// closePermit drops the permit of a closed connection, and its waiting call.
+// closePermit drops the permit of a closed connection, and its waiting calls.
 func (a *admission) closePermit(p *permit) {
 	p.isClosed, p.waiting = true, nil
 	a.unindexPermit(p)

@@ -1,125 +1,165 @@
 package relay
 
 import (
+	"time"
+
 	"golang.org/x/time/rate"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
-// One connection may ask for the epoch chain chainBurst times at once, and chainRate times a second.
-const chainRate, chainBurst = 10, 100
+// One connection may make queryBurst calls at once and queryRate a second, apart from syncs and requests.
+const queryRate, queryBurst = 200, 1000
 
-// A session is one client's connection. Only handleFrame uses chainCalls, and only the loop
-// the fields after it.
-type session struct {
-	service    *service
-	conn       *transport.Conn
-	chainCalls *rate.Limiter
+// A Conn is a host's connection. *transport.Conn implements it, and documents it.
+type Conn interface {
+	PeerKey() schema.PublicKey
+	GetAccount() string
+	CheckStateVersion(stateVersion uint16) *schema.Refusal
+	SendWithPriority(payload []byte, priority fairshare.Priority) error
+	EnableSampling(key string)
+	DiscardSync()
+	FinishSync()
+}
 
-	permit permit
-	// names is nil until the key is admitted.
+// A Session serves one Conn.
+type Session struct {
+	core *Core
+	conn Conn
+	// scope ends with the connection.
+	scope   *sched.Scope
+	queries *rate.Limiter
+	permit  permit
+	// names is nil until the first sync of an admitted key.
 	names *names.Session
 }
 
-func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
-	client := &session{service: s, conn: conn, chainCalls: rate.NewLimiter(chainRate, chainBurst), permit: permit{key: conn.PeerKey(), source: conn.GetAccount()}}
-	return transport.Handlers{OnFrame: client.handleFrame, OnClose: func(error) {
-		s.loop.PostForClient(fairshare.PriorityConnection, conn.GetAccount(), client.close)
-	}}
+// NewSession returns the Session of conn. The caller must Close it.
+func (c *Core) NewSession(conn Conn) *Session {
+	return &Session{
+		core: c, conn: conn, scope: c.host.Lifetime.NewChild(), queries: rate.NewLimiter(queryRate, queryBurst),
+		permit: permit{key: conn.PeerKey(), source: conn.GetAccount()},
+	}
 }
 
-func (s *session) close() {
-	s.service.admission.closePermit(&s.permit)
+// Close ends the calls of the Session.
+func (s *Session) Close() {
+	s.scope.Close()
+	s.core.admission.closePermit(&s.permit)
 	if s.names != nil {
 		s.names.Close()
 	}
 }
 
-func (s *session) handleFrame(payload []byte) {
-	var frame protocol.Frame
-	if err := wire.Unmarshal(payload, &frame); err != nil {
-		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "%v", err))
-		return
-	}
-	if head := s.service.names.Status().Head; head != nil {
-		if refusal := s.conn.CheckStateVersion(head.Seal.StateVersion); refusal != nil {
-			s.sendRefusal(frame.CallID, refusal)
-			return
-		}
-	}
-	switch call := frame.Message.(type) {
+// GetPriority returns the class in which a call waits for the loop, and its reply for the link.
+func GetPriority(call protocol.Message) fairshare.Priority {
+	switch call := call.(type) {
 	case *protocol.Sync:
-		s.conn.StartSync()
-		length := len(payload)
-		s.conn.RetainFrame(length)
-		s.service.loop.PostForClient(names.GetSyncPriority(call.Payload), s.conn.GetAccount(), func() {
-			s.handleSync(frame.CallID, call)
-			s.conn.ReleaseFrame(length)
-		})
-	case *protocol.GetChain:
-		s.handleGetChain(frame.CallID, call)
+		return names.GetSyncPriority(call.Payload)
+	case *protocol.Heartbeat:
+		return fairshare.PriorityRefresh
+	case *protocol.RelayedSubmit, *protocol.Cancel:
+		return fairshare.PriorityRequest
 	default:
-		s.sendRefusal(frame.CallID, schema.Refuse(schema.Malformed, "a relay serves only Sync and GetChain, not %T", call))
+		return fairshare.PriorityQuery
 	}
 }
 
-func (s *session) handleSync(callID uint64, call *protocol.Sync) {
-	if s.permit.isClosed {
+// A call is one frame of a host, to which a handler replies once.
+type call struct {
+	protocol.Frame
+	session *Session
+	// Key is the one that the host has proved, or zero. Scope ends with its connection.
+	Key   schema.PublicKey
+	Scope *sched.Scope
+}
+
+// GetAccount returns the account that the call is charged to: the key while it is admitted, and otherwise the source address.
+func (c *call) GetAccount() string {
+	if c.session.core.admission.isAdmitted(&c.session.permit) {
+		return string(c.Key[:])
+	}
+	return c.session.permit.source
+}
+
+// Reply sends message, unless the connection is closed.
+func (c *call) Reply(message protocol.Message) {
+	if tamper := c.session.core.config.Tamper; tamper != nil {
+		tamper(c.Key, c.Message, message, c.sendReply)
+	} else {
+		c.sendReply(message)
+	}
+}
+
+func (c *call) sendReply(message protocol.Message) {
+	if c.Scope.Err() == nil { // A failed send closes the connection, which the host notices.
+		_ = c.session.conn.SendWithPriority(wire.Marshal(&protocol.Frame{CallID: c.CallID, Message: message}), GetPriority(c.Message))
+	}
+}
+
+// Refuse replies with refusal, which is only the relay's word.
+func (c *call) Refuse(refusal *schema.Refusal) { c.Reply(&protocol.Refused{Refusal: *refusal}) }
+
+// Handle serves one call.
+func (s *Session) Handle(frame protocol.Frame) {
+	if intercept := s.core.config.Intercept; intercept != nil {
+		intercept(s.permit.key, frame, s.handleCall)
+	} else {
+		s.handleCall(frame)
+	}
+}
+
+func (s *Session) handleCall(frame protocol.Frame) {
+	if s.scope.Err() != nil {
 		return
 	}
-	s.service.admission.admit(&s.permit, func(refusal *schema.Refusal) {
+	c := &call{Frame: frame, session: s, Key: s.permit.key, Scope: s.scope}
+	if refusal := s.checkCall(frame.Message); refusal != nil {
+		c.Refuse(refusal)
+	} else {
+		s.dispatchCall(c)
+	}
+}
+
+func (s *Session) checkCall(message protocol.Message) *schema.Refusal {
+	if head := s.core.names.Status().Head; head != nil {
+		if refusal := s.conn.CheckStateVersion(head.Seal.StateVersion); refusal != nil {
+			return refusal
+		}
+	}
+	switch message.(type) {
+	case *protocol.Sync, *protocol.RelayedSubmit, *protocol.Cancel:
+	default:
+		if !s.queries.AllowN(time.Time{}.Add(s.core.host.Now()), 1) {
+			return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)
+		}
+	}
+	return nil
+}
+
+func (s *Session) dispatchCall(c *call) {
+	switch message := c.Message.(type) {
+	case *protocol.Sync:
+		s.serveEnrolled(c, func() { s.serveSync(c, message) })
+	case *protocol.GetChain:
+		c.Reply(s.core.buildChainReply(message))
+	default:
+		c.Refuse(schema.Refuse(schema.Malformed, "a relay does not serve %T", message))
+	}
+}
+
+// serveEnrolled calls serve once a replica has admitted the connection's key, and otherwise refuses c.
+func (s *Session) serveEnrolled(c *call, serve func()) {
+	s.core.admission.admit(&s.permit, func(refusal *schema.Refusal) {
 		if refusal != nil {
-			s.sendRefusal(callID, refusal)
-			return
+			c.Refuse(refusal)
+		} else {
+			serve()
 		}
-		if s.names == nil {
-			s.names = s.service.names.NewSession()
-			s.names.SetAccount(string(s.permit.key[:]))
-			s.conn.EnableSampling(string(s.permit.key[:]))
-		}
-		priority := names.GetSyncPriority(call.Payload)
-		s.names.HandleSync(call.Payload, func(payload []byte, refusal *schema.Refusal) {
-			if refusal == names.ErrHedgeDeclined {
-				s.conn.DiscardSync()
-			}
-			if refusal != nil {
-				s.sendRefusal(callID, refusal)
-				return
-			}
-			if alterReply := s.service.config.AlterReply; alterReply != nil {
-				alterReply(payload)
-			}
-			s.conn.FinishSync()
-			s.sendReply(callID, &protocol.SyncReply{Payload: payload}, priority)
-		})
 	})
-}
-
-// handleGetChain needs no enrolment, as at a replica. The reply has no head.
-func (s *session) handleGetChain(callID uint64, call *protocol.GetChain) {
-	if !s.chainCalls.Allow() {
-		s.sendRefusal(callID, schema.Refuse(schema.Overloaded, "more than %d GetChain calls per second on one connection", chainRate))
-		return
-	}
-	chain := s.service.client.Chain()
-	links := chain.LinksFrom(call.Epoch)
-	reply := &protocol.ChainReply{Links: links[:min(len(links), protocol.MaxLinksPerReply)]}
-	if call.WithGenesis {
-		reply.Genesis = chain.Genesis()
-	}
-	s.sendReply(callID, reply, fairshare.PriorityQuery)
-}
-
-func (s *session) sendRefusal(callID uint64, refusal *schema.Refusal) {
-	s.sendReply(callID, &protocol.Refused{Refusal: *refusal}, fairshare.PriorityQuery)
-}
-
-func (s *session) sendReply(callID uint64, reply protocol.Message, priority fairshare.Priority) {
-	// A failed Send closes the connection, which the client notices.
-	_ = s.conn.SendWithPriority(wire.Marshal(&protocol.Frame{CallID: callID, Message: reply}), priority)
 }

@@ -31,6 +31,7 @@ type Config struct {
 	GenesisHash        schema.Hash
 	Replicas           []string
 	Relays             []string
+	KnownRelays        []peers.Relay
 	HostKey            ed25519.PrivateKey
 	Datacenter         string
 	StateFile          string
@@ -74,6 +75,9 @@ func NewWithRelaysOf(config Config, source *Client) (*Client, error) {
 	return newClient(config, settings)
 }
 
+// NewForRelay is New for the client of a relay, which calls only replicas.
+func NewForRelay(config Config) (*Client, error) { return newClient(config, options{isRelay: true}) }
+
 // readAfterLoop runs read on the loop, or after the loop has stopped.
 func (c *Client) readAfterLoop(read func()) {
 	if c.RunOnLoop(read) != nil {
@@ -85,7 +89,8 @@ func (c *Client) readAfterLoop(read func()) {
 // options are the settings that Config lacks.
 type options struct {
 	process string
-	relays  []string
+	relays  []peers.Relay
+	isRelay bool
 	// storage, unless nil, replaces Config.StateFile.
 	storage statefile.Storage
 }
@@ -106,6 +111,7 @@ func newClient(config Config, options options) (*Client, error) {
 		GenesisHash: config.GenesisHash, Replicas: config.Replicas, Relays: config.Relays, HostKey: config.HostKey, Datacenter: config.Datacenter,
 		Chain: config.Chain, Head: config.Head, Validity: config.Validity, RevocationInterval: config.RevocationInterval,
 		KeepNamesFresh: config.KeepNamesFresh, MirrorNames: config.MirrorNames, Process: options.process, SendHeartbeats: config.SendHeartbeats,
+		KnownRelays: config.KnownRelays, IsRelay: options.isRelay,
 	}
 	if config.StateFile != "" && options.storage == nil {
 		settings.Storage = fileStorage(config.StateFile)
@@ -158,6 +164,11 @@ func (c *Config) validate() error {
 	for _, address := range c.Replicas {
 		if err := schema.ValidateMemberAddress(address); err != nil {
 			return fmt.Errorf("replica %w", err)
+		}
+	}
+	for _, relay := range c.KnownRelays {
+		if err := relay.Validate(); err != nil {
+			return err
 		}
 	}
 	for _, address := range c.Relays {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/statefile"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -32,7 +33,7 @@ func (s *hangingStorage) Update(suffix string, update func() []byte) error {
 	return s.fileStorage.Update(suffix, update)
 }
 
-var rememberedRelays = []string{"127.0.0.1:1"}
+var rememberedRelays = []peers.Relay{{Address: "127.0.0.1:1"}}
 
 // startHungClient returns a client with the chain and a new head of log, and with rememberedRelays. The storage is locked.
 func startHungClient(t *testing.T, log *verifytest.Log, hungSuffix string) (*Client, *hangingStorage) {

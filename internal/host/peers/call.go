@@ -15,7 +15,10 @@ import (
 
 // Options vary a call. The zero value asks the primary replica, and others after a timeout.
 type Options struct {
-	// IsRedundant sends a request to f+1 replicas at once.
+	Route Route
+	// FallbackDelay, unless 0, is the time after which a call ViaRelays goes to the replicas too, whatever the relays claim.
+	FallbackDelay time.Duration
+	// IsRedundant sends a request to f+1 replicas, or two relays, at once.
 	IsRedundant bool
 	// HedgesEarly dials all replicas once f+1 handshakes are unanswered.
 	HedgesEarly bool
@@ -81,8 +84,11 @@ type call struct {
 	scope     *sched.Scope
 	startedAt time.Duration
 
-	// policy is a separate allocation, since its timers outlive the call and must not retain the reply.
-	policy      *calling.Call[*Peer]
+	// policy is a separate allocation, since its timers outlive the call and must not retain the reply. It is nil
+	// until the replicas are called.
+	policy *calling.Call[*Peer]
+	// relayed is nil unless the relays are called.
+	relayed     *relayedCall
 	state       callState
 	isVerifying bool
 	// exchanges holds those whose end has not been handled.
@@ -94,16 +100,19 @@ type call struct {
 	// rejection is set in the state confirming. The replicas of unrefused may have forwarded the request.
 	rejection *RejectedError
 	unrefused []*Peer
+	// signedRefusals holds the verified refusals of a relay's protocol.RelayedSubmit.
+	signedRefusals []*protocol.SignedRefusal
 }
 
 func (c *call) start() {
-	c.policy = &calling.Call[*Peer]{
-		Send: c.sendAttempt, Reject: c.startConfirmation, IsRedundant: c.options.IsRedundant, FirstRank: c.options.FirstRank, MinTimeout: c.options.MinTimeout,
+	switch {
+	case c.options.Route != Direct && c.set.HasRelays():
+		c.callRelays()
+	case c.options.Route == RelaysOnly:
+		c.scope.Cancel(errNoRelays)
+	default:
+		c.callReplicas()
 	}
-	if c.options.HedgesEarly {
-		c.policy.AwaitsHandshake = (*Peer).awaitsHandshake
-	}
-	c.set.getCaller().Start(c.policy)
 	if c.scope.Err() != nil { // No attempt may start before the callback of OnCancel.
 		c.handleCancellation()
 		return
@@ -116,24 +125,31 @@ func (c *call) start() {
 			}
 		}))
 	}
+}
+
+func (c *call) callReplicas() {
+	c.policy = &calling.Call[*Peer]{
+		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, FirstRank: c.options.FirstRank, MinTimeout: c.options.MinTimeout,
+		Reject: func(refusals []calling.Failure[*Peer]) { c.startConfirmation(c.newRejectedError(refusals)) },
+	}
+	if c.options.HedgesEarly {
+		c.policy.AwaitsHandshake = (*Peer).awaitsHandshake
+	}
+	c.set.getCaller().Start(c.policy)
 	if c.options.IsRedundant {
 		c.set.ScheduleQuorumProbe(c.scope, func(p *Peer) bool { return slices.Contains(c.asked, p) })
 	}
 }
 
 func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
-	message := c.message
 	var hedge *transport.Hedge
-	if attempt.IsOptional {
+	if attempt.IsOptional && !attempt.Replica.isRelay {
 		hedge = &transport.Hedge{IsLate: attempt.Urgency == calling.Late}
 		if primary := c.set.caller.GetPrimary().getMember(); primary != nil {
 			hedge.Primary = primary.ID
 		}
-		if request, isSubmit := message.(*protocol.Submit); isSubmit {
-			message = (*protocol.Hedge)(request)
-		}
 	}
-	started := attempt.Replica.getConnection(hedge).startExchange(message, attempt, c.advance)
+	started := attempt.Replica.getConnection(hedge).startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
 	c.exchanges = append(c.exchanges, started)
 	if !slices.Contains(c.asked, attempt.Replica) {
 		c.asked = append(c.asked, attempt.Replica)
@@ -145,10 +161,42 @@ func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
 	return started.cancelIfUnsent
 }
 
+// getAttemptMessage returns the form of the call's message that the peer of attempt expects.
+func (c *call) getAttemptMessage(attempt *calling.Attempt[*Peer]) protocol.Message {
+	message := c.message
+	if attempt.Replica.isRelay && c.relayed.submit != nil {
+		message = c.relayed.submit
+	}
+	if !attempt.IsOptional {
+		return message
+	}
+	switch request := message.(type) {
+	case *protocol.Submit:
+		return (*protocol.Hedge)(request)
+	case *protocol.RelayedSubmit:
+		hedge := *request
+		hedge.IsHedge = true
+		return &hedge
+	default:
+		return message
+	}
+}
+
+// cancelPolicies lets no further attempt start, and returns what each relay and replica did last.
+func (c *call) cancelPolicies() (failures []calling.Failure[*Peer]) {
+	if c.relayed != nil {
+		failures = c.relayed.policy.Cancel()
+	}
+	if c.policy != nil {
+		failures = append(failures, c.policy.Cancel()...)
+	}
+	return failures
+}
+
 // handleCancellation withdraws the attempts. A verification that is running may still end the call with its result.
 func (c *call) handleCancellation() {
 	if c.state == attempting {
-		c.failures = c.policy.Cancel()
+		c.failures = c.cancelPolicies()
 	}
 	c.cancelExchanges()
 	c.advance()
@@ -182,25 +230,39 @@ func (c *call) advance() {
 
 func (c *call) verifyReply(e *exchange) {
 	c.isVerifying, c.wasSent = true, c.wasSent || e.wasSent
-	if e.mayBeForwarded() {
+	forwarded, isForwarded := c.message.(*protocol.RelayedSubmit)
+	switch rejection, isRejection := e.reply.(*protocol.Rejection); {
+	case isRejection && e.connection.IsRelay() && c.relayed.submit != nil:
+		c.verifyRejection(e, rejection)
+	case isForwarded && isPermanentRefusal(e):
+		c.verifySignedRefusal(e, forwarded)
+	case e.err != nil:
+		c.finishAttempt(e, e.err, e.mayBeForwarded())
+	default:
+		c.accept(e.reply, func(err error) { c.finishAttempt(e, calling.ClassifyVerification(err), true) })
+	}
+}
+
+// finishAttempt ends the verification of e with err. If mayBeForwarded is set, its request may still commit.
+func (c *call) finishAttempt(e *exchange, err error, mayBeForwarded bool) {
+	if mayBeForwarded {
 		c.unrefused = append(c.unrefused, e.attempt.Replica)
 	}
-	finishAttempt := func(err error) {
-		e.attempt.Finish(e.connection.getCurrentMemberID(), err)
-		if c.isVerifying = false; err == nil {
-			c.endCall(nil)
-		} else {
-			c.advance()
-		}
+	e.attempt.Finish(e.connection.getCurrentMemberID(), err)
+	if c.relayed != nil {
+		c.observeAttempt(e.attempt.Replica, err)
 	}
-	if e.err != nil {
-		finishAttempt(e.err)
+	if c.isVerifying = false; err == nil {
+		c.endCall(nil)
 	} else {
-		c.accept(e.reply, func(err error) { finishAttempt(calling.ClassifyVerification(err)) })
+		c.advance()
 	}
 }
 
 func (c *call) endCall(err error) {
+	if c.relayed != nil { // A result ends only the policy of its own tier.
+		c.cancelPolicies()
+	}
 	c.state = ended
 	c.cancelExchanges()
 	c.scope.Close()

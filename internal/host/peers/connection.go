@@ -31,7 +31,7 @@ const (
 	minLossCount                   = 3
 	// idleCheckInterval is the period of the checks that close silent and unneeded connections.
 	idleCheckInterval = 3 * time.Second
-	// standbyTimeout is how long an unused connection to a relay or to one of the first f+1 replicas stays open. So a
+	// standbyTimeout is how long an unused connection to a further relay or to one of the first f+1 replicas stays open. So a
 	// busy host keeps f+1 connections and an idle host one. See journal/calling-policy.md.
 	standbyTimeout = 30 * time.Second
 )
@@ -206,8 +206,13 @@ func (c *Connection) closeIfUnneeded() {
 }
 
 func (c *Connection) getIdleTimeout() time.Duration {
-	if c.peer.isRelay {
+	switch {
+	case c.peer.isRelay && c.isUsable() && c.set.isPreferredRelay(c.peer):
+		return math.MaxInt64
+	case c.peer.isRelay:
 		return standbyTimeout
+	case c.set.HasRelays() && !c.set.relays.isBypassed(c.set.env.Now()):
+		return idleCheckInterval
 	}
 	switch rank := slices.Index(c.set.RankReplicas(), c.peer); {
 	case rank < 0 || !c.isUsable():

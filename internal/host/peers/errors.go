@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -24,6 +25,8 @@ type RejectedError struct {
 	Members []string
 	// Reasons holds the distinct reasons that they gave, at least one of which is an honest member's.
 	Reasons []string
+	// signed holds the members' refusals of a protocol.RelayedSubmit.
+	signed []protocol.SignedRefusal
 }
 
 func (e *RejectedError) Error() string {

@@ -26,6 +26,8 @@ type exchange struct {
 
 	// wasSent is set once the message may have left the process.
 	wasSent bool
+	// isAccepted is set once the peer has claimed to work on the call.
+	isAccepted bool
 	// isPreparingReply is set while a reply waits for the epochs that it needs.
 	isPreparingReply bool
 	// Either reply or err is set with hasEnded. The err of a Refused is its *schema.Refusal.
@@ -48,8 +50,14 @@ func (c *Connection) Call(scope *sched.Scope, message protocol.Message, done fun
 func (c *Connection) startExchange(message protocol.Message, attempt *calling.Attempt[*Peer], onEnd func()) *exchange {
 	c.lastID, c.usedAt = c.lastID+1, c.set.env.Now()
 	e := &exchange{connection: c, id: c.lastID, attempt: attempt, onEnd: onEnd, needsAuthentication: trust.NeedsAuthentication(message)}
-	_, e.isSubmit = message.(*protocol.Submit)
-	_, e.isHedge = message.(*protocol.Hedge)
+	switch message := message.(type) {
+	case *protocol.Submit:
+		e.isSubmit = true
+	case *protocol.Hedge:
+		e.isHedge = true
+	case *protocol.RelayedSubmit:
+		e.isSubmit, e.isHedge = !message.IsHedge, message.IsHedge
+	}
 	payload, err := wire.Encode(&protocol.Frame{CallID: e.id, Message: message})
 	if err = cmp.Or(c.scope.Err(), err); err != nil {
 		e.finish(nil, err)
@@ -91,7 +99,7 @@ func (e *exchange) trySend() bool {
 
 func (e *exchange) handleReply(message protocol.Message) {
 	if _, isAccepted := message.(*protocol.Accepted); isAccepted {
-		if e.attempt != nil {
+		if e.isAccepted = true; e.attempt != nil {
 			e.attempt.Acknowledge()
 		}
 		return

@@ -31,13 +31,15 @@ func (e *UnconfirmedRejectionError) Error() string {
 // needsConfirmation reports whether the call has a request that a later state may accept.
 func (c *call) needsConfirmation() bool {
 	_, isSubmit := c.message.(*protocol.Submit)
+	_, isForwarded := c.message.(*protocol.RelayedSubmit)
 	code := c.rejection.Refusal.Code
-	return isSubmit && code != schema.Malformed && code != schema.Superseded && code != schema.Expired && code != schema.IncarnationEnded
+	return (isSubmit || isForwarded) && code != schema.Malformed && code != schema.Superseded && code != schema.Expired && code != schema.IncarnationEnded
 }
 
-// startConfirmation runs within Attempt.Finish, after which the call advances. It has ended the unsent exchanges.
-func (c *call) startConfirmation(refusals []calling.Failure[*Peer]) {
-	c.state, c.rejection = confirming, newRejectedError(refusals)
+// startConfirmation runs within a verification, after which the call advances. It ends the unsent exchanges.
+func (c *call) startConfirmation(rejection *RejectedError) {
+	c.cancelPolicies()
+	c.state, c.rejection = confirming, rejection
 	if !c.needsConfirmation() {
 		c.cancelExchanges()
 		c.exchanges = nil
@@ -59,16 +61,37 @@ func (c *call) getConfirmedError() error {
 	return c.set.NewUnavailableError(&UnconfirmedRejectionError{c.rejection, slices.Compact(names)})
 }
 
-func newRejectedError(refusals []calling.Failure[*Peer]) *RejectedError {
+// A namedRefusal is the refusal of the member with that name.
+type namedRefusal struct {
+	*schema.Refusal
+	member string
+}
+
+func (c *call) newRejectedError(failures []calling.Failure[*Peer]) *RejectedError {
+	var refusals []namedRefusal
+	var signed []protocol.SignedRefusal
+	for _, failure := range failures {
+		refusal := GetRefusal(failure.Err)
+		refusals = append(refusals, namedRefusal{refusal, failure.Replica.getName()})
+		if index := slices.IndexFunc(c.signedRefusals, func(s *protocol.SignedRefusal) bool { return &s.Refusal == refusal }); index >= 0 {
+			signed = append(signed, *c.signedRefusals[index])
+		}
+	}
+	rejected := summarizeRefusals(refusals)
+	rejected.signed = signed
+	return rejected
+}
+
+func summarizeRefusals(refusals []namedRefusal) *RejectedError {
 	rejected, countByReason := new(RejectedError), make(map[string]int)
-	for _, failure := range refusals {
-		rejected.Members = append(rejected.Members, failure.Replica.getName())
-		countByReason[GetRefusal(failure.Err).Reason]++
+	for _, refusal := range refusals {
+		rejected.Members = append(rejected.Members, refusal.member)
+		countByReason[refusal.Reason]++
 	}
 	slices.Sort(rejected.Members)
 	rejected.Reasons = slices.Sorted(maps.Keys(countByReason))
-	rejected.Refusal = *GetRefusal(slices.MaxFunc(refusals, func(a, b calling.Failure[*Peer]) int {
-		return cmp.Compare(countByReason[GetRefusal(a.Err).Reason], countByReason[GetRefusal(b.Err).Reason])
-	}).Err)
+	rejected.Refusal = *slices.MaxFunc(refusals, func(a, b namedRefusal) int {
+		return cmp.Compare(countByReason[a.Reason], countByReason[b.Reason])
+	}).Refusal
 	return rejected
 }

@@ -2,8 +2,11 @@ package peers
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/statefile"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/calling"
@@ -12,99 +15,264 @@ import (
 
 const (
 	relayFileSuffix = ".relays"
-	// maxRememberedRelays is all that the first sync can try.
-	maxRememberedRelays = names.MaxRelayAttempts
+	// relayConnectionCount relays get each request at once, and keep their connections.
+	relayConnectionCount = 2
+	// maxRelays is the number of relays that a host may call, and stores.
+	maxRelays = 8
+	// maxWatchedDatacenters bounds the relay lists that a host's syncs carry.
+	maxWatchedDatacenters = 4
 )
+
+// A Relay is the address of a relay. Name is its host's, and selects the hosts that prefer it. An empty Name
+// stands for Address, and an empty Datacenter for that of the host.
+type Relay struct{ Address, Datacenter, Name string }
+
+// ParseRelay parses the result of Relay.String.
+func ParseRelay(text string) (Relay, error) {
+	address, labels, _ := strings.Cut(text, ",")
+	datacenter, name, _ := strings.Cut(labels, ",")
+	relay := Relay{address, datacenter, name}
+	return relay, relay.Validate()
+}
+
+// String returns ADDRESS, or ADDRESS,DATACENTER,NAME.
+func (r Relay) String() string {
+	return strings.TrimRight(r.Address+","+r.Datacenter+","+r.Name, ",")
+}
+
+// Validate checks the syntax of each field.
+func (r Relay) Validate() error {
+	err := cmp.Or(schema.ValidateMemberAddress(r.Address), schema.ValidateLabel("datacenter", cmp.Or(r.Datacenter, "local")),
+		schema.ValidateLabel("host name", cmp.Or(r.Name, "unnamed")))
+	if err != nil {
+		return fmt.Errorf("relay %w", err)
+	}
+	return nil
+}
+
+// Wire implements wire.Message.
+func (r *Relay) Wire(c *wire.Codec) {
+	c.String(&r.Address, schema.MaxAddressLength)
+	c.String(&r.Datacenter, schema.MaxLabelLength)
+	c.String(&r.Name, schema.MaxLabelLength)
+}
 
 // A relaySet holds the relays that the configuration or else the log lists. They have their own Caller, so
 // that dead ones cannot spend the budget of the fallback to the replicas.
 type relaySet struct {
-	caller    *calling.Caller[*Peer]
-	byAddress map[string]*Peer
-	// remembered holds the most preferred addresses of the log. With them, a restarted host needs no replica for lookups.
-	remembered, saved []string
-	// writer is nil without a Storage.
-	writer *statefile.Writer
+	// caller and peers are built at the first use. peers has the order of ranked.
+	caller *calling.Caller[*Peer]
+	peers  []*Peer
+	// ranked holds the relays to call, most preferred first, and saved those of the relay file.
+	ranked, saved []Relay
+	// listed holds the log's relays for each watched datacenter whose list has arrived.
+	listed map[string][]Relay
+	// resolver is nil before AttachRelays, and writer without a Storage.
+	resolver *names.Resolver
+	writer   *statefile.Writer
+	relayHealth
 }
 
-// loadRelays skips invalid lines, since the first sync replaces them.
+// usesListedRelays reports whether the relays are those of the log, of which the relay file holds some.
+func (s *Set) usesListedRelays() bool { return !s.config.IsRelay && len(s.config.Relays) == 0 }
+
+// loadRelays skips invalid lines of the relay file, since the first sync replaces them.
 func (s *Set) loadRelays() {
-	if s.config.Storage == nil {
+	r := &s.relays
+	if s.config.Storage == nil || !s.usesListedRelays() {
 		return
 	}
-	r := &s.relays
-	for _, address := range statefile.ReadAddresses(s.config.Storage, relayFileSuffix, s.env.Logger) {
-		if _, err := schema.ParseServiceAddress(address); err == nil && !slices.Contains(r.remembered, address) && len(r.remembered) < maxRememberedRelays {
-			r.remembered = append(r.remembered, address)
+	for _, line := range statefile.ReadAddresses(s.config.Storage, relayFileSuffix, s.env.Logger) {
+		if relay, err := ParseRelay(line); err == nil && len(r.saved) < maxRelays {
+			r.saved = append(r.saved, relay)
 		}
 	}
-	r.saved = r.remembered
 	r.writer = statefile.NewWriter(s.env, func() (write, finish func()) {
-		addresses, isChanged := r.remembered, !slices.Equal(r.remembered, r.saved)
-		r.saved = addresses
+		var lines []string
+		for _, relay := range s.ListRememberedRelays() {
+			lines = append(lines, relay.String())
+		}
+		isChanged := !slices.Equal(r.ranked, r.saved)
+		r.saved = r.ranked
 		return func() {
 			if isChanged {
-				statefile.WriteAddresses(s.config.Storage, relayFileSuffix, addresses, s.env.Logger)
+				statefile.WriteAddresses(s.config.Storage, relayFileSuffix, lines, s.env.Logger)
 			}
 		}, nil
 	})
 }
 
-// ListRememberedRelays returns the addresses that the first sync after a restart would try.
-func (s *Set) ListRememberedRelays() []string { return s.relays.remembered }
-
-// RememberRelays replaces those addresses, also in the relay file.
-func (s *Set) RememberRelays(addresses []string) {
+// getRelays ranks the initial relays at its first call, when the host key is known.
+func (s *Set) getRelays() *relaySet {
 	r := &s.relays
-	r.remembered = addresses[:min(len(addresses), maxRememberedRelays)]
-	if r.writer != nil && !slices.Equal(r.remembered, r.saved) {
+	if r.listed != nil || s.config.IsRelay {
+		return r
+	}
+	r.listed = map[string][]Relay{}
+	var initial []Relay
+	for _, address := range s.config.Relays {
+		initial = append(initial, Relay{Address: address})
+	}
+	if initial == nil {
+		initial = r.saved
+	}
+	if len(initial) == 0 {
+		initial = s.config.KnownRelays
+	}
+	s.useRelays(initial)
+	return r
+}
+
+// HasRelays reports whether the host knows a relay that it may call.
+func (s *Set) HasRelays() bool { return len(s.getRelays().ranked) > 0 }
+
+// ListRememberedRelays returns the relays that the host would call after a restart, unless its configuration has others.
+func (s *Set) ListRememberedRelays() []Relay {
+	if !s.usesListedRelays() {
+		return nil
+	}
+	return s.getRelays().ranked
+}
+
+// RememberRelays replaces those relays with the preferred ones of relays, also in the relay file.
+func (s *Set) RememberRelays(relays []Relay) {
+	if !s.usesListedRelays() {
+		return
+	}
+	r := s.getRelays()
+	if s.useRelays(relays); r.writer != nil && !slices.Equal(r.ranked, r.saved) {
 		r.writer.Start()
 	}
 }
 
 // SaveRelays calls done once the relay file is written, however long that takes. If mayBeDeleted is set, it also writes an unchanged one.
 func (s *Set) SaveRelays(mayBeDeleted bool, done func()) {
-	if s.relays.writer == nil {
+	r := s.getRelays()
+	if r.writer == nil {
 		done()
 		return
 	}
 	if mayBeDeleted {
-		s.relays.saved = nil
+		r.saved = nil
 	}
-	s.relays.writer.Write(done)
+	r.writer.Write(done)
 }
 
-// AttachRelays makes resolver sync through the relays. It must precede the first sync.
-func (s *Set) AttachRelays(resolver *names.Resolver) error {
-	hostKey := schema.PublicKeyOf(s.config.GetHostKey())
-	s.relays.caller = s.newCaller()
-	if len(s.config.Relays) > 0 || schema.ValidateLabel("datacenter", s.config.Datacenter) != nil {
-		var configured []schema.Endpoint
-		for _, address := range s.config.Relays {
-			configured = append(configured, schema.Endpoint{InstanceName: schema.InstanceName{Instance: address}, Address: address})
+// rankRelays returns at most maxRelays: relayConnectionCount local ones, and then remote and local ones in turn, so that
+// the loss of a datacenter's relays costs only the first attempts. Rendezvous hashing spreads the hosts evenly at each rank.
+func (s *Set) rankRelays(relays []Relay) (ranked []Relay) {
+	var hostKey schema.PublicKey
+	if key := s.config.GetHostKey(); key != nil {
+		hostKey = schema.PublicKeyOf(key)
+	}
+	endpoints, byAddress := make([]schema.Endpoint, len(relays)), map[string]Relay{}
+	for index, relay := range relays {
+		endpoints[index].Instance, endpoints[index].Address, byAddress[relay.Address] = cmp.Or(relay.Name, relay.Address), relay.Address, relay
+	}
+	var local, remote []Relay
+	for _, address := range names.RankRelays(endpoints, hostKey) {
+		if relay := byAddress[address]; relay.Datacenter == "" || relay.Datacenter == s.config.Datacenter {
+			local = append(local, relay)
+		} else {
+			remote = append(remote, relay)
 		}
-		resolver.SetRelays(s.updateRelayTier(names.RankRelays(configured, hostKey)))
-		return nil
 	}
-	resolver.SetRelays(s.updateRelayTier(s.relays.remembered))
-	return resolver.DiscoverRelays(s.config.Datacenter, hostKey, func(addresses []string) names.Tier {
-		s.RememberRelays(addresses)
-		return s.updateRelayTier(addresses)
-	})
+	for rank := 0; rank < maxRelays && len(local)+len(remote) > 0; rank++ {
+		next := &local
+		if len(local) == 0 || len(remote) > 0 && rank >= relayConnectionCount && rank%2 == 0 {
+			next = &remote
+		}
+		ranked, *next = append(ranked, (*next)[0]), (*next)[1:]
+	}
+	return ranked
 }
 
-// updateRelayTier returns nil without addresses. The connection to a removed relay closes once it is idle.
-func (s *Set) updateRelayTier(addresses []string) names.Tier {
-	byAddress := map[string]*Peer{}
-	var relays []calling.Replica[*Peer]
-	for index, address := range addresses {
-		relay := cmp.Or(s.relays.byAddress[address], s.NewRelay(address))
-		byAddress[address], relays = relay, append(relays, names.DescribeRankedRelay(relay, index))
+// useRelays makes the host call the preferred ones of relays. The connection to a removed relay closes once it is idle.
+func (s *Set) useRelays(relays []Relay) {
+	r, previous := &s.relays, s.relays.peers
+	ranked := s.rankRelays(relays)
+	if slices.Equal(ranked, r.ranked) {
+		return
 	}
-	s.relays.byAddress = byAddress
-	s.relays.caller.SetReplicas(relays, names.MaxRelayAttempts-1)
-	if len(relays) == 0 {
+	r.ranked, r.peers = ranked, nil
+	var destinations []calling.Replica[*Peer]
+	for rank, relay := range ranked {
+		peer := s.NewRelay(relay.Address)
+		if index := slices.IndexFunc(previous, func(p *Peer) bool { return p.address == relay.Address }); index >= 0 {
+			peer = previous[index]
+		}
+		r.peers, destinations = append(r.peers, peer), append(destinations, calling.Replica[*Peer]{Key: peer, Rank: rank})
+	}
+	if r.caller == nil {
+		r.caller = s.newCaller()
+	}
+	if len(destinations) > 0 { // Otherwise the running calls keep their relays, until they reach the replicas.
+		r.caller.SetReplicas(destinations, relayConnectionCount-1)
+	}
+	s.updateSyncTier()
+}
+
+func (s *Set) updateSyncTier() {
+	switch r := &s.relays; {
+	case r.resolver == nil:
+	case len(r.ranked) == 0:
+		r.resolver.SetRelays(nil)
+	default:
+		r.resolver.SetRelays(names.NewTier(syncTransport(func() *calling.Caller[*Peer] { return r.caller })))
+	}
+}
+
+// isPreferredRelay reports whether p is one of the relays that get the host's next request.
+func (s *Set) isPreferredRelay(p *Peer) bool {
+	if !slices.Contains(s.relays.peers, p) {
+		return false
+	}
+	return slices.Index(s.relays.caller.RankReplicas(), p) < relayConnectionCount
+}
+
+// AttachRelays makes resolver sync through the relays, and follow the log's lists of them. It must precede the first sync.
+func (s *Set) AttachRelays(resolver *names.Resolver) error {
+	s.getRelays().resolver = resolver
+	s.updateSyncTier()
+	if !s.usesListedRelays() || schema.ValidateLabel("datacenter", s.config.Datacenter) != nil {
 		return nil
 	}
-	return names.NewTier(syncTransport(func() *calling.Caller[*Peer] { return s.relays.caller }))
+	watched := []string{s.config.Datacenter}
+	var watchRelays func(datacenter string) error
+	watchRelays = func(datacenter string) error {
+		return resolver.WatchRelays(datacenter, func(endpoints []schema.Endpoint) {
+			if s.HasRelays() || len(endpoints) > 0 { // A fleet without relays needs only the local list.
+				for _, member := range s.config.Trust.GetChain().Latest().Members {
+					if !slices.Contains(watched, member.Datacenter) && len(watched) < maxWatchedDatacenters && watchRelays(member.Datacenter) == nil {
+						watched = append(watched, member.Datacenter)
+					}
+				}
+			}
+			s.observeRelayList(watched, datacenter, endpoints)
+		})
+	}
+	return watchRelays(s.config.Datacenter)
+}
+
+// observeRelayList takes the log's list for datacenter. A known relay stays until the list of its own datacenter has arrived.
+func (s *Set) observeRelayList(watched []string, datacenter string, endpoints []schema.Endpoint) {
+	r := &s.relays
+	r.listed[datacenter] = ListRelays(datacenter, endpoints)
+	var relays []Relay
+	for _, name := range watched {
+		listed, hasArrived := r.listed[name]
+		if !hasArrived {
+			listed = slices.DeleteFunc(slices.Clone(r.ranked), func(relay Relay) bool { return cmp.Or(relay.Datacenter, s.config.Datacenter) != name })
+		}
+		relays = append(relays, listed...)
+	}
+	s.RememberRelays(relays)
+}
+
+// ListRelays converts the endpoints of the relay service of datacenter.
+func ListRelays(datacenter string, endpoints []schema.Endpoint) (relays []Relay) {
+	for _, endpoint := range endpoints {
+		relays = append(relays, Relay{Address: endpoint.Address, Datacenter: datacenter, Name: endpoint.Instance})
+	}
+	return relays
 }

@@ -54,7 +54,11 @@ type Config struct {
 	GetHostKey func() ed25519.PrivateKey
 	// Replicas holds addresses for the first contact. Relays, if any, replace those that the log lists for Datacenter.
 	Replicas, Relays []string
-	Datacenter       string
+	// KnownRelays serve until the relay file or the log lists others.
+	KnownRelays []Relay
+	Datacenter  string
+	// IsRelay makes every call Direct.
+	IsRelay bool
 	// Storage, unless nil, keeps the addresses of the relays between runs.
 	Storage statefile.Storage
 }

@@ -94,6 +94,14 @@ func (s *Session) PrepareReply(reply protocol.Message, done func(error)) {
 	switch reply := reply.(type) {
 	case *protocol.Committed:
 		s.FetchEpochOf(&reply.Receipt.Head, done)
+	case *protocol.RegistrationsReply:
+		s.FetchEpochOf(&reply.Head, done)
+	case *protocol.Rejection:
+		if chain := s.store.GetChain(); chain != nil && chain.Epoch() >= reply.Epoch {
+			done(nil)
+		} else {
+			s.SyncChain(s.scope, done)
+		}
 	case *protocol.Refused:
 		s.mayBeAhead = s.mayBeAhead || slices.Contains(droppedBranchCodes, reply.Code)
 		done(nil)

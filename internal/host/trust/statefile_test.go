@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/hosttest"
@@ -97,7 +98,7 @@ func TestStaleProcessDoesNotShortenTheStateFile(t *testing.T) {
 func TestDeletedStateFileIsRewritten(t *testing.T) {
 	log, storage := verifytest.NewLog(4), hosttest.Storage{}
 	h := openHost(t, log, storage)
-	h.Peers.RememberRelays([]string{"127.0.0.1:1"})
+	h.Peers.RememberRelays([]peers.Relay{{Address: "127.0.0.1:1"}})
 	commitAndSave(h, log)
 	clear(storage)
 	h.Run(func(done func(error)) { h.SaveFiles(true, done) })

@@ -45,6 +45,8 @@ type Replica[K comparable] struct {
 	Key      K
 	Site     string
 	Distance Distance
+	// Rank orders the replicas of one Distance, lowest first. Those of one Rank have a random order.
+	Rank int
 }
 
 // DescribeReplica returns the Replica for member, as seen from datacenter. A nil member is a Fallback.
@@ -144,7 +146,7 @@ func (c *Caller[K]) rankReplicas() []*replicaState[K] {
 		return -1
 	}
 	comparePreference := func(a, b *replicaState[K]) int {
-		return cmp.Or(cmp.Compare(a.Distance, b.Distance), cmp.Compare(a.randomRank, b.randomRank))
+		return cmp.Or(cmp.Compare(a.Distance, b.Distance), cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.randomRank, b.randomRank))
 	}
 	slices.SortFunc(ranked, comparePreference)
 	if index := slices.Index(ranked, c.substitute); index > 1 {

@@ -13,16 +13,17 @@ func (c *Cluster) NewDiscoveringResolver(datacenter string, hostKey schema.Publi
 	for _, relay := range byAddress {
 		transport.sessions[relay] = relay.NewSession()
 	}
-	err := resolver.DiscoverRelays(datacenter, hostKey, func(addresses []string) names.Tier {
+	err := resolver.WatchRelays(datacenter, func(endpoints []schema.Endpoint) {
 		var relays []calling.Replica[*Relay]
-		for index, address := range addresses {
-			relays = append(relays, names.DescribeRankedRelay(byAddress[address], index))
+		for index, address := range names.RankRelays(endpoints, hostKey) {
+			relays = append(relays, calling.Replica[*Relay]{Key: byAddress[address], Rank: index})
 		}
 		transport.caller.SetReplicas(relays, names.MaxRelayAttempts-1)
 		if len(relays) == 0 {
-			return nil
+			resolver.SetRelays(nil)
+		} else {
+			resolver.SetRelays(names.NewTier(transport))
 		}
-		return names.NewTier(transport)
 	})
 	if err != nil {
 		panic(err)

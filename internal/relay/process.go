@@ -1,10 +1,3 @@
-// Package relay runs a names.Relay as a process: on a real event loop and network, with its status
-// listener.
-//
-// Invariants: it signs nothing that a resolver relies on, so it can delay an answer and cannot change
-// one. It serves names only to a key that a replica has admitted within admissionLifetime. It stores
-// nothing but the epoch chain, and source addresses take turns on its loop, its link and its key checks.
-// When it admits a new key of a host, it checks the previous key again, so a rotation gains no further share.
 package relay
 
 import (
@@ -24,10 +17,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/blocking"
-	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
@@ -37,17 +32,16 @@ const firstContactTimeout = 10 * time.Second
 
 const stateFileCheckInterval = time.Second
 
-// Config configures Run. Every field but Advertise, StatusListen and AlterReply is required.
+// Config configures Run. Every field but Advertise, StatusListen and Faults is required.
 type Config struct {
 	// Client is that of an enrolled host.
 	Client blocking.Config
-	// Listen serves resolvers, and StatusListen the health endpoints and the metrics over HTTP.
+	// Listen serves hosts, and StatusListen the health endpoints and the metrics over HTTP.
 	Listen, StatusListen string
 	// Advertise is the address that a granted relay registers. The default is that of the listener.
 	Advertise netip.AddrPort
 	Logger    *slog.Logger
-	// AlterReply lets a fault test modify the payload of each sync reply.
-	AlterReply func(payload []byte)
+	Faults
 }
 
 // A process is one running relay.
@@ -62,25 +56,24 @@ type process struct {
 
 // A service is the part of a process that needs the epoch chain.
 type service struct {
-	*process
 	// ctx ends when the relay stops.
-	ctx       context.Context
-	names     *names.Relay
-	admission *admission
-	server    *transport.Server
+	ctx context.Context
+	*Core
+	loop   *sched.Loop
+	server *transport.Server
 }
 
 // Run runs a relay until ctx is done. It fails only for a local cause, such as a port in use.
 func Run(ctx context.Context, config Config) error {
 	config.Client.Logger, config.Client.SendHeartbeats = config.Logger, true
-	cluster, err := blocking.New(config.Client)
+	cluster, err := blocking.NewForRelay(config.Client)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
 	if err != nil {
-		return fmt.Errorf("listen for resolvers: %w", err)
+		return fmt.Errorf("listen for hosts: %w", err)
 	}
 	defer listener.Close()
 
@@ -103,7 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return cluster.MaintainEnrolment(ctx) })
 	go p.maintainStateFile(ctx) // outside the group, since a hung volume must not delay the exit
 	group.Go(func() error { return p.serveStatus(ctx) })
-	group.Go(func() error { return p.serveNames(servingCtx, listener) })
+	group.Go(func() error { return p.serveHosts(servingCtx, listener) })
 	return group.Wait()
 }
 
@@ -131,7 +124,7 @@ func (p *process) findAddress(name schema.InstanceName) (string, error) {
 	return s.names.FindAddress(name)
 }
 
-func (p *process) serveNames(ctx context.Context, listener net.Listener) (err error) {
+func (p *process) serveHosts(ctx context.Context, listener net.Listener) (err error) {
 	p.awaitChain(ctx)
 	if ctx.Err() != nil || p.client.RunOnLoop(func() { err = p.startService(ctx, listener) }) != nil || err != nil {
 		return err
@@ -142,17 +135,16 @@ func (p *process) serveNames(ctx context.Context, listener net.Listener) (err er
 
 // startService runs on the loop, so no session sees the service before it is complete.
 func (p *process) startService(ctx context.Context, listener net.Listener) (err error) {
-	upstream := p.client.Core().NewUpstream()
-	s := &service{process: p, ctx: ctx}
-	s.admission = newAdmission(p.loop, newKeyCheck(upstream, func() *schema.Head { return s.names.Status().Head }))
-	s.names, err = names.NewRelay(p.loop, upstream, rand.Reader, func() bool { return s.server.IsCongested() }, func(names.Hedge) bool {
-		return s.server.DeclinesHedge(transport.Hedge{IsSync: true})
+	s := &service{ctx: ctx, loop: p.loop}
+	s.Core, err = NewCore(CoreConfig{
+		Host: p.client.Core(), Entropy: rand.Reader, Faults: p.config.Faults,
+		IsCongested:   func() bool { return s.server.IsCongested() },
+		DeclinesHedge: func(names.Hedge) bool { return s.server.DeclinesHedge(transport.Hedge{IsSync: true}) },
 	})
 	if err != nil {
 		return err
 	}
-	p.client.Core().Trust.Losses.Subscribe(func(loss trust.Loss) { s.names.DropHead(loss.ContainsHead) })
-	// Resolvers do not authenticate a relay, so its TLS key is not the host key and is not stored.
+	// Hosts do not authenticate a relay, so its TLS key is not the host key and is not stored.
 	_, tlsKey, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return err
@@ -165,6 +157,39 @@ func (p *process) startService(ctx context.Context, listener net.Listener) (err 
 	}
 	p.service.Store(s)
 	return nil
+}
+
+// acceptClient decodes the frames of conn off the loop, and passes them to its Session.
+func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
+	var session *Session
+	getSession := func() *Session {
+		if session == nil {
+			session = s.NewSession(conn)
+		}
+		return session
+	}
+	return transport.Handlers{
+		OnFrame: func(payload []byte) {
+			var frame protocol.Frame
+			if err := wire.Unmarshal(payload, &frame); err != nil {
+				refused := &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", err)}
+				_ = conn.Send(wire.Marshal(&protocol.Frame{CallID: frame.CallID, Message: refused})) // A failure closes conn.
+				return
+			}
+			if _, isSync := frame.Message.(*protocol.Sync); isSync {
+				conn.StartSync()
+			}
+			length := len(payload)
+			conn.RetainFrame(length)
+			s.loop.PostForClient(GetPriority(frame.Message), conn.GetAccount(), func() {
+				getSession().Handle(frame)
+				conn.ReleaseFrame(length)
+			})
+		},
+		OnClose: func(error) {
+			s.loop.PostForClient(fairshare.PriorityConnection, conn.GetAccount(), func() { getSession().Close() })
+		},
+	}
 }
 
 // awaitChain returns once the client has an epoch chain, or ctx is done.

@@ -1,0 +1,144 @@
+package peers
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
+)
+
+// Any number of relays may be faulty, so a call ViaRelays reaches the replicas in bounded time whatever they do. Yet a
+// whole fleet must not turn to the replicas because those are loaded or down. See journal/relay-routing.md.
+const (
+	// relaySilenceTimeout is the fallback delay while no relay has responded to the call.
+	relaySilenceTimeout = 1500 * time.Millisecond
+	// The fallback delay is from relayStallTimeout to twice that if a relay claims to wait for the replicas. It exceeds
+	// the time in which they serve a whole fleet.
+	relayStallTimeout = 40 * time.Second
+	// maxRelayFailures relays that fail a call send it to the replicas at once. The third is of another datacenter.
+	maxRelayFailures = relayConnectionCount + 1
+	// After the replicas have served a call that the relays did not, calls go to both for twice as long as that has
+	// lasted, within these bounds.
+	minBypassDuration, maxBypassDuration = 10 * time.Second, 5 * time.Minute
+)
+
+var errNoRelays = errors.New("the host knows no relay")
+
+// A Route selects the peers that get a call.
+type Route uint8
+
+const (
+	// Direct calls only replicas.
+	Direct Route = iota
+	// ViaRelays calls the host's relays, and the replicas if it has none or they fail it.
+	ViaRelays
+	// RelaysOnly calls no replica, and fails at once without relays.
+	RelaysOnly
+)
+
+// relayHealth is what a host's calls have shown about all its relays together.
+type relayHealth struct {
+	// A relay can serve reads and drop requests, so each has its record.
+	requests, reads relayRecord
+}
+
+type relayRecord struct {
+	// stalledSince is the start of the first call that the replicas have served in the relays' place, if isStalled.
+	stalledSince time.Duration
+	isStalled    bool
+	// Calls go to the relays and the replicas at once until bypassEnd.
+	bypassEnd time.Duration
+}
+
+func (h *relayHealth) isBypassed(now time.Duration) bool {
+	return now < max(h.requests.bypassEnd, h.reads.bypassEnd)
+}
+
+// A relayedCall is the part of a call that goes to relays.
+type relayedCall struct {
+	policy *calling.Call[*Peer]
+	record *relayRecord
+	// submit replaces a protocol.Submit, and is otherwise nil.
+	submit *protocol.RelayedSubmit
+	// failed holds the relays that have failed the call other than by a claim of load. hasClaim is set by such a claim.
+	failed   []*Peer
+	hasClaim bool
+	// isBypassing is set if the replicas were called from the start.
+	isBypassing bool
+}
+
+func (c *call) callRelays() {
+	relays, now := &c.set.relays, c.startedAt
+	r := &relayedCall{record: &relays.reads, policy: &calling.Call[*Peer]{Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: c.options.MinTimeout}}
+	if request, isSubmit := c.message.(*protocol.Submit); isSubmit {
+		r.record, r.submit = &relays.requests, &protocol.RelayedSubmit{Request: request.Request}
+		for word := range slices.Chunk(r.submit.Nonce[:], 8) {
+			binary.BigEndian.PutUint64(word, c.set.env.Random.Uint64())
+		}
+	}
+	if c.options.Route == RelaysOnly {
+		r.policy.FirstRank = c.options.FirstRank
+	}
+	c.relayed = r
+	relays.caller.Start(r.policy)
+	switch {
+	case c.options.Route == RelaysOnly:
+	case now < r.record.bypassEnd:
+		r.isBypassing = true
+		c.callReplicas()
+	case c.options.FallbackDelay > 0:
+		c.scope.After(c.options.FallbackDelay, c.fallBackToReplicas)
+	default:
+		c.scope.After(relaySilenceTimeout, c.handleRelayTimeout)
+	}
+}
+
+// handleRelayTimeout calls the replicas unless a relay claims that they are the cause. Even then it leaves them a third of the caller's time.
+func (c *call) handleRelayTimeout() {
+	r, now := c.relayed, c.set.env.Now()
+	if !r.hasClaim && !slices.ContainsFunc(c.exchanges, func(e *exchange) bool { return e.isAccepted }) {
+		c.fallBackToReplicas()
+		return
+	}
+	delay := c.startedAt + backoff.Draw(c.set.env.Random, relayStallTimeout, 2*relayStallTimeout) - now
+	if remaining, hasDeadline := c.scope.GetRemainingTime(); hasDeadline {
+		delay = min(delay, remaining-(remaining+now-c.startedAt)/3)
+	}
+	c.scope.After(delay, c.fallBackToReplicas)
+}
+
+func (c *call) fallBackToReplicas() {
+	if c.policy == nil && c.state == attempting && c.scope.Err() == nil && c.options.Route == ViaRelays {
+		c.callReplicas()
+	}
+}
+
+// observeAttempt takes the outcome of each attempt of a call that has gone to the relays.
+func (c *call) observeAttempt(peer *Peer, err error) {
+	r, now := c.relayed, c.set.env.Now()
+	switch refusal := GetRefusal(err); {
+	case err == nil && peer.isRelay:
+		*r.record = relayRecord{}
+	case err == nil:
+		isAnyConnected := slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.getConnectionState() == calling.Connected })
+		if r.isBypassing && isAnyConnected { // The replicas are one hop nearer, so this shows no fault.
+			return
+		}
+		if !r.record.isStalled || c.startedAt > r.record.bypassEnd+maxBypassDuration {
+			r.record.isStalled, r.record.stalledSince = true, c.startedAt
+		}
+		duration := min(max(2*(now-r.record.stalledSince), minBypassDuration), maxBypassDuration)
+		r.record.bypassEnd = now + backoff.AddJitter(c.set.env.Random, duration)
+	case !peer.isRelay:
+	case refusal != nil && refusal.Code.Temporary():
+		r.hasClaim = true
+	case !slices.Contains(r.failed, peer):
+		if r.failed = append(r.failed, peer); len(r.failed) >= min(maxRelayFailures, len(c.set.relays.peers)) {
+			c.fallBackToReplicas()
+		}
+	}
+}

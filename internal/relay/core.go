@@ -1,0 +1,58 @@
+// Package relay stands between hosts and the replicas, so that a replica's cost does not depend on the number of hosts.
+// A Core is the logic, which the simulator runs too. Run gives it a real event loop, a network and a status listener.
+//
+// Invariants: it signs nothing that a host relies on, so it can delay an answer and cannot change one. It passes on
+// only replies that it has verified, so a faulty replica cannot make hosts leave it. It serves names and entries only to a
+// key that a replica has admitted within admissionLifetime. It stores nothing but the epoch chain, and hosts take turns
+// on its loop, its link and its calls. When it admits a new key of a host, it checks the previous key again, so a
+// rotation gains no further share.
+package relay
+
+import (
+	"io"
+
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/trust"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// CoreConfig configures a Core.
+type CoreConfig struct {
+	// Host has IsRelay set and an epoch chain. The Core runs on its loop, for its lifetime.
+	Host *host.Host
+	// Entropy must be unpredictable in a process.
+	Entropy io.Reader
+	// IsCongested and DeclinesHedge are those of names.ServerConfig.
+	IsCongested   func() bool
+	DeclinesHedge func(names.Hedge) bool
+	Faults
+}
+
+// Faults let a test make a relay lie. Each may be nil, and runs on the loop with the key of the host's connection.
+type Faults struct {
+	// Intercept gets each call, and passes any number of calls to handle, at any time.
+	Intercept func(key schema.PublicKey, call protocol.Frame, handle func(protocol.Frame))
+	// Tamper gets each reply to call, and passes any number of replies to send, at any time. It must not modify reply, which may be cached.
+	Tamper func(key schema.PublicKey, call, reply protocol.Message, send func(protocol.Message))
+}
+
+// A Core serves hosts from its caches and its own calls to the replicas. Use it and its sessions only on the loop.
+type Core struct {
+	config    CoreConfig
+	host      *host.Host
+	names     *names.Relay
+	admission *admission
+}
+
+// NewCore returns a Core whose mirror starts to sync.
+func NewCore(config CoreConfig) (_ *Core, err error) {
+	c, upstream := &Core{config: config, host: config.Host}, config.Host.NewUpstream()
+	if c.names, err = names.NewRelay(c.host.Scheduler, upstream, config.Entropy, config.IsCongested, config.DeclinesHedge); err != nil {
+		return nil, err
+	}
+	c.host.Trust.Losses.Subscribe(func(loss trust.Loss) { c.names.DropHead(loss.ContainsHead) })
+	c.admission = newAdmission(c.host.Scheduler, newKeyCheck(upstream, func() *schema.Head { return c.names.Status().Head }))
+	return c, nil
+}

@@ -1,0 +1,26 @@
+package relay
+
+import (
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+func (s *Session) serveSync(c *call, sync *protocol.Sync) {
+	if s.names == nil {
+		s.names = s.core.names.NewSession()
+		s.names.SetAccount(string(c.Key[:]))
+		s.conn.EnableSampling(string(c.Key[:]))
+	}
+	s.names.HandleSync(sync.Payload, func(payload []byte, refusal *schema.Refusal) {
+		if refusal == names.ErrHedgeDeclined {
+			s.conn.DiscardSync()
+		}
+		if refusal != nil {
+			c.Refuse(refusal)
+			return
+		}
+		s.conn.FinishSync()
+		c.Reply(&protocol.SyncReply{Payload: payload})
+	})
+}
