@@ -17,6 +17,7 @@ type clientConnection struct {
 
 	// These belong to the loop.
 	session              Session
+	replies              *protocol.Packer
 	share                *clientShare
 	releaseShare         func()
 	isEnrolled, isClosed bool
@@ -26,6 +27,7 @@ type clientConnection struct {
 
 func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
 	c := &clientConnection{network: n, conn: conn, releaseShare: func() {}}
+	c.replies = protocol.NewReplyPacker(n.loop, c.sendFrame)
 	resumeReads := conn.PauseReads()
 	n.loop.PostForClient(fairshare.PriorityConnection, conn.GetAccount(), func() {
 		c.updateShare()
@@ -61,11 +63,16 @@ func (c *clientConnection) receiveCall(payload []byte) {
 	if _, isSync := call.Message.(*protocol.Sync); isSync {
 		c.conn.StartSync()
 	}
+	if err != nil {
+		call.Message = nil // it may be a partial run
+	}
 	length := len(payload)
 	c.conn.RetainFrame(length)
 	c.network.loop.PostForClient(getCallPriority(call.Message), c.conn.GetAccount(), func() {
 		c.share.runCall(func() {
-			c.handleCall(call, err)
+			for _, call := range c.replies.UnpackCalls(call) {
+				c.handleCall(call, err)
+			}
 			c.conn.ReleaseFrame(length)
 		})
 	})
@@ -77,7 +84,7 @@ func getCallPriority(call protocol.Message) fairshare.Priority {
 		return names.GetSyncPriority(call.Payload)
 	case *protocol.Heartbeat:
 		return fairshare.PriorityRefresh
-	case *protocol.Submit, *protocol.Hedge, *protocol.Cancel:
+	case *protocol.Submit, *protocol.Hedge, *protocol.RelayedSubmit, *protocol.Cancel, *protocol.Run:
 		return fairshare.PriorityRequest
 	default:
 		return fairshare.PriorityQuery
@@ -104,21 +111,26 @@ func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
 }
 
 func (c *clientConnection) sendReply(frame protocol.Frame) {
+	if refused, isRefused := frame.Message.(*protocol.Refused); isRefused {
+		c.share.chargeRefusal()
+		if refused.Refusal == *names.ErrHedgeDeclined {
+			c.conn.DiscardSync()
+		}
+	}
+	c.replies.Send(frame)
+}
+
+func (c *clientConnection) sendFrame(frame protocol.Frame) {
 	priority := fairshare.PriorityQuery
-	switch reply := frame.Message.(type) {
+	switch frame.Message.(type) {
 	case *protocol.HeartbeatReply:
 		priority = fairshare.PriorityRefresh
 	case *protocol.SyncReply:
 		priority = c.syncPriority
 		c.conn.FinishSync()
 		c.conn.EnableSampling(c.share.account) // only an enrolled key gets one
-	case *protocol.Committed:
+	case *protocol.Committed, *protocol.RunReply:
 		priority = fairshare.PriorityRequest
-	case *protocol.Refused:
-		c.share.chargeRefusal()
-		if reply.Refusal == *names.ErrHedgeDeclined {
-			c.conn.DiscardSync()
-		}
 	}
 	_ = c.conn.SendWithPriority(encodeReply(frame), priority) // a failure closes the connection, which the client notices
 }

@@ -32,14 +32,14 @@ type Message wire.Message
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
 	6: &GetConsistency{}, 7: &GetRevocationList{}, 10: &Cancel{},
-	12: &Hedge{}, 13: &GetKeyAccounts{},
+	12: &Hedge{}, 13: &GetKeyAccounts{}, 14: &Run{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
 	32: &Heartbeat{}, 33: &GetRegistrations{},
 	40: &RelayedSubmit{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
-	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{},
+	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{}, 138: &RunReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
 	150: &RecoveriesReply{}, 151: &RecoveryStatus{}, 152: &RecoverySignature{}, 154: &EpochReply{},
 	160: &HeartbeatReply{}, 161: &RegistrationsReply{},

@@ -231,6 +231,12 @@ func (c *Cluster) handleFrame(id schema.MemberID, conn *transport.Conn, session 
 		c.t.Errorf("replica %d received a malformed frame: %v", id, err)
 		return
 	}
+	for _, call := range frame.Unpack() {
+		c.handleCall(id, conn, session, call)
+	}
+}
+
+func (c *Cluster) handleCall(id schema.MemberID, conn *transport.Conn, session *names.Session, frame protocol.Frame) {
 	r := c.replicas[id]
 	r.callCounts[reflect.TypeOf(frame.Message)]++
 	hedge, isOptional := frame.Message.(*protocol.Hedge)

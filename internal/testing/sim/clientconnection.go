@@ -33,6 +33,7 @@ type clientConnection struct {
 	// process is nil if the replica was stopped at the dial. Session is nil until its side of the handshake has ended.
 	process *process
 	session *liar.Session
+	replies *protocol.Packer
 	// Frames arrive no earlier than these times, one for each direction.
 	callArrival, replyArrival time.Duration
 	isClosed                  bool
@@ -64,7 +65,8 @@ func (c *Client) dialReplica(to *Replica, hostKey ed25519.PrivateKey, handler pe
 
 func (c *clientConnection) openSession(clientKey schema.PublicKey) {
 	if !c.isClosed {
-		c.session = c.process.inbox.NewSession(clientKey, c.sendReply)
+		c.replies = protocol.NewReplyPacker(c.process, c.sendReply)
+		c.session = c.process.inbox.NewSession(clientKey, c.replies.Send)
 		peerKey := schema.PublicKeyOf(c.process.directory.SigningKey)
 		c.transmitReply(0, func() { c.handler.HandleOpen(peerKey) })
 	}
@@ -105,7 +107,9 @@ func (c *clientConnection) Send(payload []byte) error {
 	}
 	c.transmitCall(len(payload), func() {
 		c.process.chargeMessage(len(payload))
-		c.session.Handle(*c.decodeFrame(payload))
+		for _, call := range c.replies.UnpackCalls(*c.decodeFrame(payload)) {
+			c.session.Handle(call)
+		}
 	})
 	return nil
 }

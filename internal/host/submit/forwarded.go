@@ -1,0 +1,26 @@
+package submit
+
+import (
+	"cmp"
+
+	"github.com/lomafreight/septet/internal/host/trust"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// VerifyForwarded checks, for a relay, that the author of the encoded request will accept reply, so that no replica can make
+// the relay look faulty. SentEpoch is the store's epoch before the request was sent. It may be called from any goroutine.
+func VerifyForwarded(store *trust.Store, sentEpoch uint64, encoded []byte, reply *protocol.Committed) error {
+	request, err := schema.ParseRequest(encoded)
+	if err != nil {
+		return err
+	}
+	_, needsCertificate := request.Operation.(*schema.Issue)
+	if needsCertificate && len(reply.Signed) == 0 { // The shares of a retired root are erased.
+		entry, _ := schema.ParseEntry(reply.Receipt.Entry)
+		logged, isCertificate := entry.(*schema.CertificateEntry)
+		needsCertificate = !isCertificate || store.GetBundle() == nil || !store.GetBundle().IsRetired(logged.Terms.Issuer.Root)
+	}
+	_, err = verifyCommit(store.GetChain(), Result{Request: request}, reply, needsCertificate)
+	return cmp.Or(err, store.CheckHeadEpoch(&reply.Receipt.Head, sentEpoch))
+}
