@@ -50,6 +50,23 @@ func (s *Session) getStateChunk(call *protocol.GetStateChunk, reply func(protoco
 	})
 }
 
+func (s *Session) getGrant(call *protocol.GetGrant, reply func(protocol.Message)) *schema.Refusal {
+	if refusal := s.checkEnrolled(); refusal != nil {
+		return refusal
+	}
+	head, view, refusal := s.node.getCommittedState(call.MinSize)
+	if refusal != nil {
+		return refusal
+	}
+	return s.readLog(reply, func() protocol.Message {
+		proof, err := view.ProveGrant(s.key)
+		if err != nil {
+			return &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "prove the grant: %v", err)}
+		}
+		return &protocol.GrantReply{Head: *head, Proof: proof}
+	})
+}
+
 // getCommittedState returns a head of at least minSize, and the state that it seals.
 func (n *Node) getCommittedState(minSize int64) (*schema.Head, *state.View, *schema.Refusal) {
 	head, view := n.committer.GetHead(), n.committer.GetView()

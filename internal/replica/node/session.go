@@ -116,6 +116,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.getCheckpoint(reply)
 	case *protocol.GetStateChunk:
 		return s.serveRead(reply, func() *schema.Refusal { return s.getStateChunk(call, reply) })
+	case *protocol.GetGrant:
+		return s.getGrant(call, reply)
 	case *protocol.GetKeyAccounts:
 		return s.checkKeys(call.Keys, reply)
 	case *protocol.Heartbeat:

@@ -1,0 +1,63 @@
+package state
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+)
+
+func (h *harness) requireProvenGrant(keyLabel string, expected *schema.Grant) {
+	h.Helper()
+	view, key := h.getView(), h.deriveKey(keyLabel)
+	proof, err := view.ProveGrant(key)
+	h.requireNoError(err)
+	grant, err := CheckGrant(new(view.Seal()), key, proof)
+	if err != nil || !reflect.DeepEqual(grant, expected) {
+		h.Fatalf("grant of %s is %+v with error %v, expected %+v", keyLabel, grant, err, expected)
+	}
+}
+
+func TestProvenGrantFollowsTheGroupAndTheEnrolment(t *testing.T) {
+	h := newServingHarness(t)
+	h.requireProvenGrant("h1", new(makeGrant("web-*")))
+	h.requireProvenGrant("token", nil)
+	h.requireProvenGrant("unknown", nil)
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("shop")}))
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
+	h.requireProvenGrant("h1", new(makeGrant("shop")))
+	h.requireProvenGrant("h2", nil)
+	h.accept(h.signAsAdmins(&schema.DeleteGroup{Group: "web"}))
+	h.requireProvenGrant("h1", nil)
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("shop")}))
+	h.requireProvenGrant("h1", nil)
+}
+
+func TestGrantProofWithOtherHintsIsRejected(t *testing.T) {
+	h := newServingHarness(t)
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "other", Grant: makeGrant("*")}))
+	view, key := h.getView(), h.deriveKey("h1")
+	for _, proof := range []grantProof{{}, {hostName: "h1"}, {hostName: "h1", groupName: "other"}, {hostName: "h2", groupName: "web"}, {hostName: "h2"}} {
+		var err error
+		proof.delta, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: view.records, Selection: proof.makeSelection(key)}, maxGrantProofLength)
+		h.requireNoError(err)
+		if grant, err := CheckGrant(new(view.Seal()), key, wire.Marshal(&proof)); err == nil {
+			t.Errorf("host %q and group %q prove the grant %+v", proof.hostName, proof.groupName, grant)
+		}
+	}
+}
+
+func FuzzCheckGrant(f *testing.F) {
+	h := newServingHarness(f)
+	view, key := h.getView(), h.deriveKey("h1")
+	proof, err := view.ProveGrant(key)
+	h.requireNoError(err)
+	f.Add(proof)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if grant, err := CheckGrant(new(view.Seal()), key, encoded); err == nil && !reflect.DeepEqual(grant, new(makeGrant("web-*"))) {
+			t.Fatalf("the proof gives the grant %+v", grant)
+		}
+	})
+}
