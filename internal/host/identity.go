@@ -38,8 +38,13 @@ func (i *Identity) issueCertificate(scope *sched.Scope, publicKeyInfo []byte, do
 	if len(i.aliases) > 0 {
 		issue.Options = &schema.EndpointOptions{Aliases: i.aliases}
 	}
-	send, finish := adaptExecute(scope, submit.Request{FailsOverQuota: true}, i.host.Renewals.Issue, getCertificateReceipt, done)
-	i.host.Endpoints.SendRenewal(scope, issue, send, finish)
+	i.host.RenewCertificate(scope, issue, done)
+}
+
+// RenewCertificate commits issue for an instance that the process holds, with its desired endpoint. It does not wait for the quota.
+func (h *Host) RenewCertificate(scope *sched.Scope, issue *schema.Issue, done func(*renewal.Certificate, error)) {
+	send, finish := adaptExecute(scope, submit.Request{FailsOverQuota: true}, h.Renewals.Issue, getCertificateReceipt, done)
+	h.Endpoints.SendRenewal(scope, issue, send, finish)
 }
 
 func (i *Identity) makeEndpoint(address string, isUnhealthy bool) *reconcile.Endpoint {

@@ -62,6 +62,8 @@ type session struct {
 	hasSentOpen bool
 	// id is the incarnation that requests name in stateLive and stateWithdrawing.
 	id schema.IncarnationID
+	// hasListing is set once the records reflect a listing.
+	hasListing bool
 	// minLogSize is the size of the oldest acceptable listing.
 	minLogSize int64
 	// revision is that of the last listing. IsRefreshing is set while another one is due in stateLive.
@@ -161,6 +163,9 @@ func (r *Reconciler) handleListing(found *listing) {
 	}
 	switch {
 	case current != nil && !isOwn && r.rank != 0 && current.Rank > r.rank:
+		if r.Adoptions.Publish(struct{}{}); r.Lifetime.Err() != nil {
+			return
+		}
 		r.Logger.Error("a newer process has taken over this one's registrations; check for a clone of this host", "process", r.process, "incarnation", current.ID)
 		r.process = r.drawProcessLabel()
 		r.handleListing(&listing{logSize: found.logSize})

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"container/list"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
@@ -24,11 +23,11 @@ const (
 
 // A lane is the queue of the records that need one kind of request. A queued record has no timer.
 type lane struct {
-	queue        list.List
+	queue        recordQueue
 	runningCount int
 }
 
-func (l *lane) isEmpty() bool { return l.queue.Len() == 0 && l.runningCount == 0 }
+func (l *lane) isEmpty() bool { return l.queue.isEmpty() && l.runningCount == 0 }
 
 type lanes struct {
 	withdrawals, registrations, releases lane
@@ -47,10 +46,10 @@ func (rec *record) moveToLane(next *lane) {
 		return
 	}
 	if rec.lane != nil {
-		rec.lane.queue.Remove(rec.element)
+		rec.lane.queue.removeRecord(rec)
 	}
-	if rec.lane, rec.element = next, nil; next != nil {
-		rec.element = next.queue.PushBack(rec)
+	if rec.lane = next; next != nil {
+		next.queue.addRecord(rec)
 	}
 }
 
@@ -105,13 +104,13 @@ func (r *Reconciler) dispatchRequests() {
 	r.dispatchLane(&r.withdrawals, maxConcurrentRequests)
 	r.dispatchLane(&r.registrations, maxConcurrentRequests)
 	switch {
-	case r.withdrawals.queue.Len() > 0 || r.registrations.queue.Len() > 0: // They share the host's rate limit.
+	case !r.withdrawals.queue.isEmpty() || !r.registrations.queue.isEmpty(): // They share the host's rate limit.
 	case !r.isOverQuota:
 		r.dispatchLane(&r.releases, maxConcurrentReleases)
 	case r.Now() >= r.releaseAt:
 		r.dispatchLane(&r.releases, 1)
 	}
-	if r.awaitingIssue.queue.Len() > 0 && !r.isIssueCheckDue {
+	if !r.awaitingIssue.queue.isEmpty() && !r.isIssueCheckDue {
 		r.isIssueCheckDue = true
 		r.Lifetime.After(issueCheckInterval, r.checkAwaitedIssues)
 	}
@@ -119,17 +118,15 @@ func (r *Reconciler) dispatchRequests() {
 
 func (r *Reconciler) checkAwaitedIssues() {
 	r.isIssueCheckDue = false
-	for element := r.awaitingIssue.queue.Front(); element != nil; {
-		rec := element.Value.(*record)
-		element = element.Next()
+	for _, rec := range r.awaitingIssue.queue.listRecords() {
 		rec.moveToLane(r.chooseLane(rec))
 	}
 	r.requestDispatch()
 }
 
 func (r *Reconciler) dispatchLane(l *lane, limit int) {
-	for l.runningCount < limit && l.queue.Len() > 0 && r.Lifetime.Err() == nil {
-		rec := l.queue.Front().Value.(*record)
+	for l.runningCount < limit && !l.queue.isEmpty() && r.Lifetime.Err() == nil {
+		rec := l.queue.selectNextRecord()
 		if chosen := r.chooseLane(rec); chosen != l {
 			rec.moveToLane(chosen)
 			r.requestDispatch()

@@ -90,7 +90,7 @@ func (r *Reconciler) applyListing(found *listing) {
 	for _, registration := range found.registrations {
 		listed[registration.Name] = newEndpoint(registration.Address, registration.Options)
 		if r.records[registration.Name] == nil {
-			r.records[registration.Name] = &record{name: registration.Name, intent: intentUndeclared}
+			r.addRecord(&record{name: registration.Name, intent: intentUndeclared})
 		}
 	}
 	for _, rec := range r.listRecords() {
@@ -109,6 +109,7 @@ func (r *Reconciler) applyListing(found *listing) {
 		}
 		rec.committedSize, rec.isRegistered = found.logSize, isListed
 	}
+	r.hasListing = true
 	if r.revision = 0; found.incarnation != nil {
 		r.revision = found.incarnation.Revision
 	}

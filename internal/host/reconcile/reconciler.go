@@ -10,7 +10,7 @@
 //   - A process adopts only an incarnation of an older process, or its own, so two processes never take turns.
 //   - An incarnation that is marked down is adopted only after its outdated endpoints are withdrawn, or after withdrawalTimeout.
 //   - A change of one instance does no work for the others. Withdrawals, registrations and releases have separate
-//     limits, so none waits for a later kind.
+//     limits, so none waits for a later kind. Within a kind, namespaces are served round robin.
 //   - A failure never causes more requests than the success would have, apart from its retries, which back off.
 package reconcile
 
@@ -89,7 +89,13 @@ type Owner interface {
 // A Reconciler holds the desired endpoints of one process. It does nothing until it has an instance or a Process.
 type Reconciler struct {
 	Config
+	// Adoptions reports that a newer process has adopted this one's incarnation. Unless a subscriber ends the
+	// Lifetime, this one then registers its instances again under another label.
+	Adoptions sched.Event[struct{}]
+
 	records map[schema.InstanceName]*record
+	// recordCounts counts the records of each namespace.
+	recordCounts map[string]int
 	// isComplete says that an instance which is committed and not desired is no longer wanted.
 	isComplete bool
 
@@ -102,7 +108,7 @@ type Reconciler struct {
 
 // New returns a Reconciler. With a Process, it starts to look for its predecessor.
 func New(config Config) *Reconciler {
-	r := &Reconciler{Config: config, records: map[schema.InstanceName]*record{}, isComplete: config.Process == ""}
+	r := &Reconciler{Config: config, records: map[schema.InstanceName]*record{}, recordCounts: map[string]int{}, isComplete: config.Process == ""}
 	r.signer = heartbeat.NewSigner(config.GenesisHash, config.Entropy)
 	r.session = session{process: config.Process, nonce: config.Random.Uint64(), stateScope: config.Lifetime.NewChild()}
 	if config.Process == "" {
@@ -182,6 +188,14 @@ func (r *Reconciler) MarkComplete() {
 
 // Holds reports whether the process has, or wants, a registration of name.
 func (r *Reconciler) Holds(name schema.InstanceName) bool { return r.records[name] != nil }
+
+// CountInstances counts the names for which Holds is true, in namespace and in all. That includes those whose release is pending.
+func (r *Reconciler) CountInstances(namespace string) (namespaceCount, totalCount int) {
+	return r.recordCounts[namespace], len(r.records)
+}
+
+// HasListing reports whether Holds and CountInstances cover what a predecessor has left.
+func (r *Reconciler) HasListing() bool { return r.hasListing }
 
 // A Status describes the registration of one instance. It is comparable.
 type Status struct {

@@ -97,12 +97,17 @@ func (r *Reconciler) ensureRecord(name schema.InstanceName) *record {
 	rec := r.records[name]
 	if rec == nil {
 		rec = &record{name: name}
-		r.records[name] = rec
+		r.addRecord(rec)
 	}
 	if r.state == stateIdle {
 		r.startCall.Request(r.Scheduler, r.leaveIdleState)
 	}
 	return rec
+}
+
+func (r *Reconciler) addRecord(rec *record) {
+	r.records[rec.name] = rec
+	r.recordCounts[getNamespace(rec.name)]++
 }
 
 // deleteRecord only clears a record that a call is using.
@@ -111,6 +116,10 @@ func (r *Reconciler) deleteRecord(rec *record) {
 		rec.intent, rec.desired, rec.isRegistered, rec.isForced = intentPublish, nil, false, false
 	} else if r.records[rec.name] == rec {
 		delete(r.records, rec.name)
+		namespace := getNamespace(rec.name)
+		if r.recordCounts[namespace]--; r.recordCounts[namespace] == 0 {
+			delete(r.recordCounts, namespace)
+		}
 	}
 	rec.moveToLane(nil)
 	rec.cancelJob()
