@@ -89,19 +89,15 @@ func (r *Record) decodeOnce(previous *Record) {
 type endpointSource struct {
 	// order is the start of the instance's half of the key.
 	order uint64
-	// value is the address of the leaf's value, which the versions of a Partial share until it changes.
-	value *byte
+	hash  schema.Hash
 }
 
 // decodeEndpoints sets the Record's endpoints from leaves, and copies the unchanged ones from previous.
 func (r *Record) decodeEndpoints(leaves trie.Trie, previous *Record) {
 	r.Endpoints, r.sources = make([]schema.Endpoint, 0, leaves.Len()), make([]endpointSource, 0, leaves.Len())
 	index := 0
-	for key, value := range leaves.All() {
-		if len(value) == 0 {
-			continue
-		}
-		source := endpointSource{binary.BigEndian.Uint64(key[nametrie.ServiceBits/8:]), &value[0]}
+	for key, summary := range leaves.SummarizeFrom(trie.Key{}) {
+		source := endpointSource{binary.BigEndian.Uint64(key[nametrie.ServiceBits/8:]), summary.Hash}
 		for index < len(previous.sources) && previous.sources[index].order < source.order {
 			index++
 		}
@@ -110,7 +106,7 @@ func (r *Record) decodeEndpoints(leaves trie.Trie, previous *Record) {
 			continue
 		}
 		var leaf nametrie.Leaf
-		if wire.Unmarshal(value, &leaf) == nil && r.query.matchesLeaf(&leaf) {
+		if value, _ := leaves.Get(key); wire.Unmarshal(value, &leaf) == nil && r.query.matchesLeaf(&leaf) {
 			r.Endpoints, r.sources = append(r.Endpoints, leaf.Endpoint), append(r.sources, source)
 		}
 	}

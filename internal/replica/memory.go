@@ -6,12 +6,15 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/lomafreight/septet/internal/base/arena"
 )
 
 const (
-	// The heap's goal is heapTarget bytes, plus growthPercent of the live bytes above maxLiveInTarget. Unlike a
-	// memory limit, that cannot make the collector run continuously. See journal/burst-roofline.md.
-	heapTarget, maxLiveInTarget, growthPercent = 700_000_000, 450_000_000, 180
+	// The heap's goal is at least heapTarget bytes. It exceeds the live bytes by minHeadroom, and by headroomPercent of those
+	// outside the arena, which are what a collection scans. Unlike a memory limit, that cannot make the collector
+	// run continuously. See journal/burst-roofline.md and journal/trie-arena.md.
+	heapTarget, minHeadroom, headroomPercent = 700_000_000, 300_000_000, 80
 	// smallFleetGCPercent caps the goal while the fleet is too small for a storm.
 	smallFleetGCPercent = 200
 	tuningInterval      = 250 * time.Millisecond
@@ -20,9 +23,10 @@ const (
 	refillLength   = 32 << 20
 )
 
-func computeGCPercent(liveByteCount uint64, isStormPossible bool) int {
+func computeGCPercent(liveByteCount, arenaByteCount uint64, isStormPossible bool) int {
 	const minLiveByteCount = 4 << 20 // The runtime scales its minimum heap by the percent too.
-	goal := heapTarget + (max(liveByteCount, maxLiveInTarget)-maxLiveInTarget)*growthPercent/100
+	scannedByteCount := liveByteCount - min(arenaByteCount, liveByteCount)
+	goal := max(heapTarget, liveByteCount+max(minHeadroom, scannedByteCount*headroomPercent/100))
 	percent := 100*goal/max(liveByteCount, minLiveByteCount) - 100
 	if !isStormPossible {
 		percent = min(percent, smallFleetGCPercent)
@@ -50,7 +54,7 @@ func (r *heapReserve) isRefillDue(now time.Time, cycleCount uint64) bool {
 
 func allocateResidentGarbage() {
 	garbage := make([]byte, refillLength)
-	requestHugePages(garbage)
+	arena.RequestHugePages(garbage)
 	clear(garbage) // The allocator does not touch new pages.
 }
 
@@ -64,7 +68,7 @@ func tuneCollector(ctx context.Context, isStormPossible func() bool) {
 	for ctx.Err() == nil {
 		metrics.Read(samples)
 		needsReserve := isStormPossible()
-		if percent := computeGCPercent(samples[0].Value.Uint64(), needsReserve); percent != currentPercent {
+		if percent := computeGCPercent(samples[0].Value.Uint64(), uint64(arena.ReadStatistics().ReservedLength), needsReserve); percent != currentPercent {
 			debug.SetGCPercent(percent) // stops the world, after any running collection
 			currentPercent = percent
 			metrics.Read(samples)

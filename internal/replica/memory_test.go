@@ -8,11 +8,17 @@ import (
 func TestGCPercentFallsAsTheHeapNearsItsTarget(t *testing.T) {
 	for liveByteCount, expected := range map[uint64][2]int{
 		heapTarget / 20: {smallFleetGCPercent, 1900}, heapTarget / 4: {smallFleetGCPercent, 300}, heapTarget / 2: {100, 100},
-		maxLiveInTarget: {55, 55}, 2_000_000_000: {74, 74},
+		heapTarget - minHeadroom: {80, 80}, 2_000_000_000: {80, 80},
 	} {
-		if percents := [2]int{computeGCPercent(liveByteCount, false), computeGCPercent(liveByteCount, true)}; percents != expected {
+		if percents := [2]int{computeGCPercent(liveByteCount, 0, false), computeGCPercent(liveByteCount, 0, true)}; percents != expected {
 			t.Errorf("percents for a live heap of %d bytes in a small and a large fleet are %d, expected %d", liveByteCount, percents, expected)
 		}
+	}
+}
+
+func TestArenaAddsNoHeadroom(t *testing.T) {
+	if percent := computeGCPercent(2_000_000_000, 1_500_000_000, true); percent != 20 {
+		t.Errorf("percent for 500 MB beside an arena of 1,500 MB is %d, expected 20", percent)
 	}
 }
 

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/arena"
 	"github.com/lomafreight/septet/schema"
 )
 
 var instanceCount = flag.Int("instances", 160_000, "number of instances in BenchmarkFleet")
 
 func measureLiveHeap() float64 {
+	arena.Collect()
 	runtime.GC()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)

@@ -115,9 +115,7 @@ type provenChunk struct {
 
 func (r *Restorer) appendChunk(proven *provenChunk) {
 	part := &r.parts[r.cursor.part]
-	for _, subtree := range proven.subtrees {
-		*part = part.Append(subtree)
-	}
+	*part = part.Append(proven.subtrees...)
 	r.indexes.addRecords(proven.records)
 	r.cursor = proven.nextCursor
 }

@@ -80,8 +80,8 @@ func makeMaxKey() trie.Key { return trie.Key(bytes.Repeat([]byte{0xff}, len(trie
 func (v *View) findChunk(cursor SnapshotCursor) (snapshotChunk, trie.Trie) {
 	source := [partCount]trie.Trie{v.records, v.names}[cursor.part]
 	chunk, content := snapshotChunk{cursor: cursor, last: makeMaxKey()}, 0
-	for key, value := range source.From(cursor.first) {
-		content += len(key) + len(value)
+	for key, leaf := range source.SummarizeFrom(cursor.first) {
+		content += len(key) + leaf.ValueLength
 		if content >= minChunkContent {
 			chunk.last = key
 			break

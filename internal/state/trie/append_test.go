@@ -26,12 +26,12 @@ func TestAppendJoinsAnySplitOfTheKeys(t *testing.T) {
 }
 
 func TestCheckStructureRejectsEachWrongField(t *testing.T) {
-	for name, corruptNode := range map[string]func(*node){
-		"leaf count":         func(n *node) { n.leafCount++ },
-		"swapped children":   func(n *node) { n.children[0], n.children[1] = n.children[1], n.children[0] },
-		"bit after depth":    func(n *node) { n.key[31] = 1 },
-		"depth":              func(n *node) { n.depth-- },
-		"key outside prefix": func(n *node) { n.children[1].children[0].key[0] = 1 },
+	for name, corruptNode := range map[string]func(node){
+		"leaf count":         func(n node) { n.leafCount++ },
+		"swapped children":   func(n node) { n.children[0], n.children[1] = n.children[1], n.children[0] },
+		"bit after depth":    func(n node) { n.keyHead[15] = 1 },
+		"depth":              func(n node) { n.depth-- },
+		"key outside prefix": func(n node) { n.getChild(1).getChild(0).keyHead[0] = 1 },
 	} {
 		editor := Trie{}.Edit()
 		for index := range byte(4) {

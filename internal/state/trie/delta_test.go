@@ -105,7 +105,7 @@ func testDeltaFollowsTrieAndSelection(t *testing.T, sample Sample) {
 			}
 			checkSelect(t, partial, model, generateSelector(random))
 			// A Partial that was reached by deltas holds no more than a self-contained proof does.
-			if !bytes.Equal(mustProve(t, Version{}, Version{Trie{partial.root}, next.Selection}), mustProve(t, Version{}, next)) {
+			if !bytes.Equal(mustProve(t, Version{}, Version{partial.nodes, next.Selection}), mustProve(t, Version{}, next)) {
 				t.Fatalf("seed %d: the Partial differs from a self-contained proof", seed)
 			}
 			if delta := mustProve(t, next, next); len(delta) != 1 {

@@ -50,28 +50,35 @@ type diffEntry struct {
 	kind       entryKind
 }
 
-type diffSource struct{ next, base *node }
+type diffSource struct{ next, base node }
 
 // Reset makes d the Diff from base to next, and reuses its memory.
 func (d *Diff) Reset(base, next Trie) {
+	defer d.keepVersionsAlive()
 	clear(d.sources)
 	d.base, d.next, d.entries, d.sources = base, next, d.entries[:0], d.sources[:0]
-	if next.root != nil {
+	if !next.root.isNil() {
 		d.addEntry(next.root, base.root)
 	}
+}
+
+func (d *Diff) keepVersionsAlive() {
+	d.base.pin.KeepAlive()
+	d.next.pin.KeepAlive()
 }
 
 // AppendDelta appends the delta that moves a Partial of the base under held to a Partial of the next
 // trie under requested. MaxLength includes output.
 func (d *Diff) AppendDelta(output []byte, format Format, held, requested Selection, maxLength int) ([]byte, error) {
-	if d.next.root == nil {
+	defer d.keepVersionsAlive()
+	if d.next.root.isNil() {
 		return append(output, tagEmpty), nil
 	}
 	e := newDeltaEncoder(output, format, &requested.sample, maxLength)
 	e.subtrees = &d.subtrees
 	c, base := cursor{selectors: requested.selectors}, alignRoot(d.base.root, held, requested)
-	e.writer.writeHeader(base.node != nil)
-	isShared := d.base.root == nil || base.node != nil && c.equals(base.cursor)
+	e.writer.writeHeader(!base.isNil())
+	isShared := d.base.root.isNil() || !base.isNil() && c.equals(base.cursor)
 	if isShared && d.entries[0].kind == entryIndexed && d.loadKeys(c.selectors) {
 		d.encodeEntry(e, 0, c.selectors, d.keys, 0)
 	} else {
@@ -92,12 +99,12 @@ func (d *Diff) loadKeys(selectors []Selector) bool {
 	return true
 }
 
-func (d *Diff) addEntry(next, base *node) {
+func (d *Diff) addEntry(next, base node) {
 	var entry diffEntry
 	switch {
-	case next == base || base != nil && next.hash == base.hash:
-	case next.depth <= maxIndexedDepth && (base == nil || base.getPrefix() == next.getPrefix()):
-		entry = diffEntry{kind: entryIndexed, hash: next.hash, prefix: binary.BigEndian.Uint64(next.key[:]), leafCount: next.leafCount, depth: uint8(next.depth)}
+	case next == base || !base.isNil() && next.hash == base.hash:
+	case next.depth <= maxIndexedDepth && (base.isNil() || base.getPrefix() == next.getPrefix()):
+		entry = diffEntry{kind: entryIndexed, hash: next.hash, prefix: binary.BigEndian.Uint64(next.keyHead[:]), leafCount: next.leafCount, depth: uint8(next.depth)}
 		entry.baseLeafCount = uint32(base.countLeaves())
 	default:
 		entry = diffEntry{kind: entryUnindexed, hash: next.hash}
@@ -108,13 +115,13 @@ func (d *Diff) addEntry(next, base *node) {
 // addChildren returns the index of the first child of the indexed entry at index.
 func (d *Diff) addChildren(index uint32) uint32 {
 	firstChild, source := uint32(len(d.entries)), d.sources[index]
-	var bases [2]*node
-	if source.base != nil {
-		bases = source.base.children
+	var bases [2]node
+	if !source.base.isNil() {
+		bases = source.base.getChildren()
 	}
 	d.entries[index].firstChild = firstChild
-	d.addEntry(source.next.children[0], bases[0])
-	d.addEntry(source.next.children[1], bases[1])
+	d.addEntry(source.next.getChild(0), bases[0])
+	d.addEntry(source.next.getChild(1), bases[1])
 	return firstChild
 }
 
@@ -127,7 +134,7 @@ func (d *Diff) encodeEntry(e *deltaEncoder, index uint32, selectors []Selector, 
 		e.writer.writeUnchanged()
 	case len(keys) == 0:
 		e.nodeCount++
-		e.writer.writeChanged(d.base.root != nil)
+		e.writer.writeChanged(!d.base.root.isNil())
 		e.writer.writePruned(&entry.hash)
 	case entry.kind == entryUnindexed:
 		c, source := cursor{selectors: selectors}, d.sources[index]

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/base/arena"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -40,6 +41,7 @@ func makePackedDelta(t *testing.T, leafCount int, makeValue func(Key) []byte) (V
 
 func measureLiveHeap() int {
 	var stats runtime.MemStats
+	arena.Collect()
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
@@ -62,7 +64,7 @@ func TestLargeDeltaIsRetainedOnlyAfterItsRootIsChecked(t *testing.T) {
 
 	partial, err := packedFormat.CheckDelta(Partial{}, delta, version.Trie.Root(), version.Selection)
 	heldCount := 0
-	for range (Trie{root: partial.root}).All() {
+	for range partial.nodes.All() {
 		heldCount++
 	}
 	if err != nil || heldCount != leafCount {

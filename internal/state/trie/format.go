@@ -16,7 +16,7 @@ type Format struct {
 }
 
 // A LeafCodec compresses the leaves of a trie whose values determine their keys. A reference is
-// the value of a nearby leaf that both sides hold, or nil.
+// the value of a nearby leaf that both sides hold, or nil. It must not modify or retain a value or a reference.
 type LeafCodec interface {
 	AppendValue(output, value, reference []byte) []byte
 	// ReadLeaf reads what AppendValue has appended from the start of untrusted input. Value aliases neither argument.
@@ -40,19 +40,20 @@ type nodeWriter interface {
 	// writeChanged precedes each of the next three. IsCovered is set if the node could have been unchanged.
 	writeChanged(isCovered bool)
 	writePruned(hash *schema.Hash)
-	writeLeaf(context nodeContext, n *node, reference []byte)
+	writeLeaf(context nodeContext, n node, reference []byte)
 	writeInner(context nodeContext, prefix Prefix, leafCount uint32, hasBasePrefix bool)
 	writeLeftCount(leftCount, leafCount int)
 }
 
-// A nodeReader completes nodes whose keys have their known bits.
+// A nodeReader completes a key or prefix that has its known bits.
 type nodeReader interface {
 	readHeader() (mayUseBase bool)
 	readUnchanged() bool
 	readTag(context nodeContext) byte
-	readLeaf(context nodeContext, n *node, reference []byte)
+	// readLeaf returns a value that may alias the input.
+	readLeaf(context nodeContext, key *Key, reference []byte) (value []byte)
 	// readInner leaves the key incomplete if the depth is out of range.
-	readInner(context nodeContext, n, base *node)
+	readInner(context nodeContext, prefix *Prefix, base node) (leafCount uint32)
 	readLeftCount(leafCount int) int
 }
 
@@ -92,9 +93,9 @@ func (w plainWriter) writePruned(hash *schema.Hash) {
 	w.output = append(append(w.output, tagPruned), hash[:]...)
 }
 
-func (w plainWriter) writeLeaf(context nodeContext, n *node, _ []byte) {
-	output := append(append(w.output, tagLeaf), n.key[context.knownBits/8:]...)
-	w.output = append(binary.AppendUvarint(output, uint64(len(n.value))), n.value...)
+func (w plainWriter) writeLeaf(context nodeContext, n node, _ []byte) {
+	output := append(append(w.output, tagLeaf), n.getLongKey()[context.knownBits/8:]...)
+	w.output = append(binary.AppendUvarint(output, uint64(len(n.getValue()))), n.getValue()...)
 }
 
 func (w plainWriter) writeInner(context nodeContext, prefix Prefix, leafCount uint32, _ bool) {
@@ -117,21 +118,21 @@ func (r plainReader) readUnchanged() (isUnchanged bool) {
 
 func (r plainReader) readTag(nodeContext) byte { return r.readByte() }
 
-func (r plainReader) readLeaf(context nodeContext, n *node, _ []byte) {
-	r.readKey(context, n)
-	n.value = bytes.Clone(r.readBytes(r.readVarint()))
+func (r plainReader) readLeaf(context nodeContext, key *Key, _ []byte) []byte {
+	r.readKey(context, key, KeyBits)
+	return r.readBytes(r.readVarint())
 }
 
-func (r plainReader) readInner(context nodeContext, n, _ *node) {
-	n.depth = uint16(r.readByte())
-	if int(n.depth) >= context.knownBits {
-		r.readKey(context, n)
-		n.leafCount = uint32(r.readVarint())
+func (r plainReader) readInner(context nodeContext, prefix *Prefix, _ node) uint32 {
+	if prefix.length = uint16(r.readByte()); prefix.Len() < context.knownBits {
+		return 0
 	}
+	r.readKey(context, &prefix.key, prefix.Len())
+	return uint32(r.readVarint())
 }
 
-func (r plainReader) readKey(context nodeContext, n *node) {
-	unknown := n.key[context.knownBits/8 : (n.depth+7)/8]
+func (r plainReader) readKey(context nodeContext, key *Key, depth int) {
+	unknown := key[context.knownBits/8 : (depth+7)/8]
 	copy(unknown, r.readBytes(len(unknown)))
 }
 

@@ -3,105 +3,121 @@ package trie
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"runtime"
+	"slices"
 	"sort"
+	"sync"
 )
 
-// An update repeats the first 64 bits of its leaf's key, so that sorting seldom loads the leaf.
-type update struct {
-	leading uint64
-	leaf    *node
+// An Update sets Key to Value, or deletes it if Value is nil.
+type Update struct {
+	Key   Key
+	Value []byte
 }
 
-func compareUpdates(a, b update) int {
+// A sortedUpdate repeats the first 64 bits of its key, so that sorting seldom loads the Update.
+type sortedUpdate struct {
+	leading uint64
+	*Update
+}
+
+func compareUpdates(a, b sortedUpdate) int {
 	if a.leading != b.leading {
 		return cmp.Compare(a.leading, b.leading)
 	}
-	return bytes.Compare(a.leaf.key[:], b.leaf.key[:])
+	return bytes.Compare(a.Key[:], b.Key[:])
 }
 
-// mergeUpdates returns the subtree n, which may be nil, with the sorted updates applied, and its
-// gain in leaves. IsPrefetched says that their paths are in the processor's cache.
-func mergeUpdates(n *node, updates []update, isPrefetched bool) (merged *node, gain int) {
+// A goroutine merges at least minTaskUpdates, and one Apply has about maxTaskCount at most.
+const minTaskUpdates, maxTaskCount = 96, 16
+
+// Apply returns t with the updates, whose keys must be distinct. It neither modifies nor retains them.
+// Each changed node is copied and hashed once, on several goroutines if there are many updates.
+func (t Trie) Apply(updates []Update) Trie {
 	if len(updates) == 0 {
-		return n, 0
+		return t
+	}
+	defer t.pin.KeepAlive()
+	sorted := make([]sortedUpdate, len(updates))
+	for i := range updates {
+		sorted[i] = sortedUpdate{binary.BigEndian.Uint64(updates[i].Key[:]), &updates[i]}
+	}
+	slices.SortFunc(sorted, compareUpdates)
+	m := merger{minForkUpdates: max(minTaskUpdates, len(updates)/min(2*runtime.GOMAXPROCS(0)-1, maxTaskCount))}
+	return m.finish(m.mergeUpdates(t.root, sorted, false))
+}
+
+// A merger is the part of an Apply that runs on one goroutine.
+type merger struct {
+	builder
+	// The children of a node are merged concurrently if each has minForkUpdates.
+	minForkUpdates int
+}
+
+// mergeUpdates returns the subtree n, which may be nil, with the updates applied. IsPrefetched says
+// that their paths are in the processor's cache.
+func (m *merger) mergeUpdates(n node, updates []sortedUpdate, isPrefetched bool) node {
+	if len(updates) == 0 {
+		return n
 	}
 	if !isPrefetched && len(updates) <= walkCount {
 		prefetchUpdates(n, updates)
 		isPrefetched = true
 	}
-	first := updates[0].leaf
-	depth := KeyBits
+	first, depth := updates[0].Update, KeyBits
 	if len(updates) > 1 {
-		depth = countCommonBits(&first.key, &updates[len(updates)-1].leaf.key)
+		depth = countCommonBits(&first.Key, &updates[len(updates)-1].Key)
 	}
-	if n != nil {
-		depth = min(depth, int(n.depth), countCommonBits(&n.key, &first.key))
+	if !n.isNil() {
+		depth = min(depth, n.countCommonBits(&first.Key))
 	}
 	if depth == KeyBits {
-		if first.leafCount == 0 {
-			return nil, -n.countLeaves()
+		if first.Value == nil {
+			return node{}
 		}
-		first.computeHash()
-		return first, 1 - n.countLeaves()
+		leaf := m.newLeaf(&first.Key, first.Value)
+		leaf.hashLeaf()
+		return leaf
 	}
 
-	var children [2]*node
-	isReplacement := n != nil && depth == int(n.depth)
+	var children [2]node
+	isReplacement := !n.isNil() && depth == int(n.depth)
 	if isReplacement {
-		children = n.children
-	} else if n != nil {
-		children[getBit(&n.key, depth)] = n
+		children = n.getChildren()
+	} else if !n.isNil() {
+		children[n.getBit(depth)] = n
 	}
-	middle := 1 - getBit(&first.key, depth)
+	middle := 1 - getBit(&first.Key, depth)
 	if len(updates) > 1 {
-		middle = sort.Search(len(updates), func(i int) bool { return getBit(&updates[i].leaf.key, depth) == 1 })
+		middle = sort.Search(len(updates), func(i int) bool { return getBit(&updates[i].Key, depth) == 1 })
 	}
-	left, leftGain := mergeUpdates(children[0], updates[:middle], isPrefetched)
-	right, rightGain := mergeUpdates(children[1], updates[middle:], isPrefetched)
-	switch gain = leftGain + rightGain; {
-	case left == nil:
-		return right, gain
-	case right == nil:
-		return left, gain
-	case left == children[0] && right == children[1]: // only absent keys were deleted
-		return n, 0
-	}
-	merged = &node{kind: kindInner, children: [2]*node{left, right}, depth: uint16(depth), leafCount: uint32(n.countLeaves() + gain)}
-	if isReplacement {
-		merged.key = n.key
+	var left, right node
+	if min(middle, len(updates)-middle) >= m.minForkUpdates {
+		left, right = m.mergeConcurrently(children, updates[:middle], updates[middle:])
 	} else {
-		merged.key = NewPrefix(first.key, depth).key
+		left, right = m.mergeUpdates(children[0], updates[:middle], isPrefetched), m.mergeUpdates(children[1], updates[middle:], isPrefetched)
 	}
-	merged.computeHash()
-	return merged, gain
+	switch {
+	case left.isNil():
+		return right
+	case right.isNil():
+		return left
+	case left == children[0] && right == children[1]: // only absent keys were deleted
+		return n
+	case isReplacement:
+		return m.newParent(n.getPrefix(), left, right)
+	default:
+		return m.newParent(NewPrefix(first.Key, depth), left, right)
+	}
 }
 
-func prefetchUpdates(n *node, updates []update) {
-	if n == nil || len(updates) <= 2 { // too few to overlap
-		return
-	}
-	var walks [walkCount]walk
-	var loaded byte
-	for i, u := range updates {
-		walks[i] = walk{n, &u.leaf.key}
-		loaded |= u.leaf.key[0] | loadValue(u.leaf.value)
-	}
-	runtime.KeepAlive(loaded)
-	advanceWalks(walks[:len(updates)], true)
-}
-
-// Join returns the union of two Tries, where low has only keys of one prefix and high only keys of
-// a later, disjoint one. It takes constant time.
-func Join(low, high Trie) Trie {
-	if low.root == nil || high.root == nil {
-		return Trie{cmp.Or(low.root, high.root)}
-	}
-	prefix := NewPrefix(low.root.key, countCommonBits(&low.root.key, &high.root.key))
-	n := &node{
-		kind: kindInner, children: [2]*node{low.root, high.root},
-		key: prefix.key, depth: prefix.length, leafCount: low.root.leafCount + high.root.leafCount,
-	}
-	n.computeHash()
-	return Trie{n}
+func (m *merger) mergeConcurrently(children [2]node, leftUpdates, rightUpdates []sortedUpdate) (left, right node) {
+	var done sync.WaitGroup
+	helper := &merger{minForkUpdates: m.minForkUpdates}
+	done.Go(func() { right = helper.mergeUpdates(children[1], rightUpdates, false) })
+	left = m.mergeUpdates(children[0], leftUpdates, false)
+	done.Wait()
+	m.Adopt(&helper.Allocator)
+	return left, right
 }

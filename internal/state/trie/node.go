@@ -1,34 +1,208 @@
 package trie
 
-import "github.com/lomafreight/septet/schema"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"unsafe"
 
-// A Node gives read access to one node of a Trie. It is valid while the caller holds that Trie. The zero Node is absent,
-// and only IsZero may be called on it.
-type Node struct{ n *node }
+	"github.com/lomafreight/septet/internal/base/arena"
+	"github.com/lomafreight/septet/schema"
+)
 
-// RootNode returns the root, which is zero for the empty Trie.
-func (t Trie) RootNode() Node { return Node{t.root} }
+type nodeKind uint8
 
-// IsZero reports whether the node is absent.
-func (n Node) IsZero() bool { return n.n == nil }
+// The first two kinds lead the hash input of a node. The others occur only in a Partial.
+const (
+	kindLeaf nodeKind = iota
+	kindInner
+	kindPruned     // only its hash is known
+	kindIncomplete // an inner node with a pruned descendant
+)
 
-// IsLeaf reports whether the node has a value, and no children.
-func (n Node) IsLeaf() bool { return n.n.kind == kindLeaf }
+// A header is the first cache line of a node, and all of one whose depth is at most headBits. A deeper node
+// continues with the rest of its key, and a leaf then with its value.
+type header struct {
+	// children[0] of a leaf is the length of its value.
+	children  arena.Children
+	leafCount uint32
+	// depth is the number of leading bits of the key that all leaves below share: KeyBits for a leaf.
+	depth uint16
+	kind  nodeKind
+	hash  schema.Hash
+	// The key is zero after depth bits.
+	keyHead [headBits / 8]byte
+}
 
-// Hash returns the node's hash, which the caller must not modify.
-func (n Node) Hash() *schema.Hash { return &n.n.hash }
+const headBits = 128
 
-// Depth returns the number of leading bits that all keys below the node share: KeyBits for a leaf.
-func (n Node) Depth() int { return int(n.n.depth) }
+type longHeader struct {
+	header
+	keyTail [(KeyBits - headBits) / 8]byte
+}
 
-// Key returns those bits, followed by zeros.
-func (n Node) Key() Key { return n.n.key }
+// These fail to compile unless the headers fill their slots.
+var (
+	_ [arena.ShortBranchLength]byte = [unsafe.Sizeof(header{})]byte{}
+	_ [arena.LongBranchLength]byte  = [unsafe.Sizeof(longHeader{})]byte{}
+)
 
-// LeafCount returns the number of keys below the node.
-func (n Node) LeafCount() int { return int(n.n.leafCount) }
+// A node is valid while a pin holds it. The zero node is nil. One with a header and no ref is outside the arena,
+// and cannot be a child.
+type node struct {
+	*header
+	ref arena.Ref
+}
 
-// Child returns the child of an inner node whose keys have side as their bit at Depth.
-func (n Node) Child(side int) Node { return Node{n.n.children[side]} }
+func loadNode(ref arena.Ref) node { return node{(*header)(ref.GetPointer()), ref} }
 
-// Value returns the value of a leaf, which the caller must neither modify nor retain.
-func (n Node) Value() []byte { return n.n.value }
+func (n node) isNil() bool { return n.header == nil }
+
+// getChild is for an inner node.
+func (n *header) getChild(side int) node { return loadNode(n.children[side&1]) }
+
+func (n *header) getChildren() [2]node { return [2]node{n.getChild(0), n.getChild(1)} }
+
+// getLongKey is for a node deeper than headBits.
+func (n *header) getLongKey() *Key { return (*Key)(unsafe.Pointer(&n.keyHead)) }
+
+func (n *header) getKey() (key Key) {
+	if n.depth > headBits {
+		return *n.getLongKey()
+	}
+	*(*[headBits / 8]byte)(key[:]) = n.keyHead
+	return key
+}
+
+// getValue returns the value of a leaf without copying it.
+func (n *header) getValue() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(n)), arena.LongBranchLength+n.children[0])[arena.LongBranchLength:]
+}
+
+func (n *header) getPrefix() Prefix { return Prefix{n.getKey(), n.depth} }
+
+// getBit returns the bit of the key at an index below the depth.
+func (n *header) getBit(index int) int {
+	if index >= headBits {
+		return getBit(n.getLongKey(), index)
+	}
+	return int(n.keyHead[index/8]>>(7-index%8)) & 1
+}
+
+// countCommonBits returns the length of the longest common prefix of key and the prefix of n.
+func (n *header) countCommonBits(key *Key) int {
+	count := bits.LeadingZeros64(binary.BigEndian.Uint64(n.keyHead[:]) ^ binary.BigEndian.Uint64(key[:]))
+	if count < 64 || n.depth <= 64 {
+		return min(count, int(n.depth))
+	}
+	if n.depth > headBits {
+		return min(countCommonBits(n.getLongKey(), key), int(n.depth))
+	}
+	return min(64+bits.LeadingZeros64(binary.BigEndian.Uint64(n.keyHead[8:])^binary.BigEndian.Uint64(key[8:])), int(n.depth))
+}
+
+func (n *header) contains(key *Key) bool { return n.countCommonBits(key) == int(n.depth) }
+
+// overlaps reports whether the prefix of n contains prefix or is contained in it.
+func (n *header) overlaps(prefix *Prefix) bool {
+	return n.countCommonBits(&prefix.key) >= int(min(n.depth, prefix.length))
+}
+
+// isComplete reports whether every leaf below n, which may be nil, is known.
+func (n *header) isComplete() bool { return n == nil || n.kind <= kindInner }
+
+func (n *header) getHash() schema.Hash {
+	if n == nil {
+		return schema.Hash{}
+	}
+	return n.hash
+}
+
+func (n *header) countLeaves() int {
+	if n == nil {
+		return 0
+	}
+	return int(n.leafCount)
+}
+
+// A builder creates nodes, in the arena unless isDiscarding.
+type builder struct {
+	arena.Allocator
+	isDiscarding bool
+}
+
+func (b *builder) allocateNode(kind nodeKind, length int) node {
+	switch {
+	case b.isDiscarding:
+		return node{header: (*header)(unsafe.Pointer(unsafe.SliceData(make([]uint64, (length+7)/8))))}
+	case kind == kindInner:
+		return loadNode(b.AllocateBranch(length))
+	default:
+		return loadNode(b.AllocateData(length))
+	}
+}
+
+func (b *builder) newPruned(hash *schema.Hash) node {
+	n := b.allocateNode(kindPruned, arena.ShortBranchLength)
+	*n.header = header{kind: kindPruned, hash: *hash}
+	return n
+}
+
+// newLeaf copies value, and does not set the hash.
+func (b *builder) newLeaf(key *Key, value []byte) node {
+	n := b.allocateNode(kindLeaf, arena.LongBranchLength+len(value))
+	n.children, n.leafCount, n.depth, n.kind = arena.Children{arena.Ref(len(value))}, 1, KeyBits, kindLeaf
+	*n.getLongKey() = *key
+	copy(n.getValue(), value)
+	return n
+}
+
+// newInner sets neither the children nor the hash.
+func (b *builder) newInner(prefix *Prefix, leafCount uint32) (n node) {
+	if prefix.length > headBits {
+		n = b.allocateNode(kindInner, arena.LongBranchLength)
+		*n.getLongKey() = prefix.key
+	} else {
+		n = b.allocateNode(kindInner, arena.ShortBranchLength)
+		n.keyHead = [headBits / 8]byte(prefix.key[:])
+	}
+	n.leafCount, n.depth, n.kind = leafCount, prefix.length, kindInner
+	return n
+}
+
+// newParent returns the inner node at prefix above two complete nodes.
+func (b *builder) newParent(prefix Prefix, left, right node) node {
+	n := b.newInner(&prefix, left.leafCount+right.leafCount)
+	n.setChildren(left, right)
+	return n
+}
+
+// finish returns the Trie at root. The caller must keep alive, until then, each Trie whose nodes it has used.
+func (b *builder) finish(root node) Trie { return Trie{root, b.Finish(root.ref)} }
+
+// setChildren also sets the hash, from theirs.
+func (n *header) setChildren(left, right node) {
+	n.children = arena.Children{left.ref, right.ref}
+	var input [innerInputLength]byte
+	n.writeInnerInput(&input, &left.hash, &right.hash)
+	n.hash = sha256.Sum256(input[:])
+}
+
+// innerInputLength is that of the kind, the key, the depth, the leaf count and the hashes of the children.
+const innerInputLength = 1 + KeyBits/8 + 1 + 4 + 2*sha256.Size
+
+func (n *header) writeInnerInput(input *[innerInputLength]byte, left, right *schema.Hash) {
+	input[0], *(*Key)(input[1:]), input[33] = byte(kindInner), n.getKey(), byte(n.depth)
+	binary.BigEndian.PutUint32(input[34:], n.leafCount)
+	*(*schema.Hash)(input[38:]), *(*schema.Hash)(input[70:]) = *left, *right
+}
+
+// appendLeafInput appends the kind, the key and the value.
+func (n *header) appendLeafInput(input []byte) []byte {
+	return append(append(append(input, byte(kindLeaf)), n.getLongKey()[:]...), n.getValue()...)
+}
+
+func (n *header) hashLeaf() {
+	var buffer [384]byte
+	n.hash = sha256.Sum256(n.appendLeafInput(buffer[:0]))
+}

@@ -39,9 +39,9 @@ func (w *packedWriter) writeKind(context nodeContext, hasBasePrefix, isLeaf bool
 	}
 }
 
-func (w *packedWriter) writeLeaf(context nodeContext, n *node, reference []byte) {
+func (w *packedWriter) writeLeaf(context nodeContext, n node, reference []byte) {
 	w.writeKind(context, false, true)
-	w.output = w.leaves.AppendValue(w.output, n.value, reference)
+	w.output = w.leaves.AppendValue(w.output, n.getValue(), reference)
 }
 
 func (w *packedWriter) writeInner(context nodeContext, prefix Prefix, leafCount uint32, hasBasePrefix bool) {
@@ -83,26 +83,28 @@ func (r *packedReader) readTag(context nodeContext) byte {
 	return tagInner
 }
 
-func (r *packedReader) readLeaf(_ nodeContext, n *node, reference []byte) {
+func (r *packedReader) readLeaf(_ nodeContext, key *Key, reference []byte) (value []byte) {
 	var err error
-	n.key, n.value, r.input, err = r.leaves.ReadLeaf(r.input, reference)
+	*key, value, r.input, err = r.leaves.ReadLeaf(r.input, reference)
 	r.fail(err)
+	return value
 }
 
-func (r *packedReader) readInner(context nodeContext, n, base *node) {
+func (r *packedReader) readInner(context nodeContext, prefix *Prefix, base node) (leafCount uint32) {
 	if r.hasBasePrefix {
-		n.key, n.depth = base.key, base.depth
+		*prefix = base.getPrefix()
 	} else {
-		n.depth = uint16(context.knownBits + min(r.readGolomb(), KeyBits-context.knownBits))
-		for index := context.knownBits; index < int(n.depth); index++ {
+		prefix.length = uint16(context.knownBits + min(r.readGolomb(), KeyBits-context.knownBits))
+		for index := context.knownBits; index < prefix.Len(); index++ {
 			if r.readBit() {
-				n.key[index/8] |= 0x80 >> (index % 8)
+				prefix.key[index/8] |= 0x80 >> (index % 8)
 			}
 		}
 	}
 	if !context.isAll {
-		n.leafCount = uint32(int(context.baseLeafCount) + r.readSignedGolomb())
+		leafCount = uint32(int(context.baseLeafCount) + r.readSignedGolomb())
 	}
+	return leafCount
 }
 
 func (r *packedReader) readLeftCount(leafCount int) int { return leafCount/2 + r.readSignedGolomb() }

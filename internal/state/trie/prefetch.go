@@ -9,30 +9,38 @@ import (
 // The loops here load many nodes before they use any, so that the misses overlap. See
 // journal/audit-replay-pipeline.md.
 
-// walkCount paths are loaded together. Their nodes fit in the second-level cache.
-const walkCount = 48
+// walkCount paths, or the nodes of maxPrefetchedLeaves adjacent leaves, are loaded together.
+const walkCount, maxPrefetchedLeaves = 64, 64
 
 // A walk is a lookup of key that has reached node.
 type walk struct {
-	node *node
+	node *header
 	key  *Key
 }
 
-// advanceWalks moves all walks one level at a time, until each is at a leaf or outside its
-// node's prefix. With loadSiblings it also loads the hashes that an update of the paths needs.
+// advanceWalks moves all walks one level at a time, until each is at a leaf or outside its node's prefix. With
+// loadSiblings it also loads the hashes that an update of the paths needs, and otherwise the values.
 func advanceWalks(walks []walk, loadSiblings bool) {
 	var loaded byte
-	for hasMoved := true; hasMoved; {
-		hasMoved = false
-		for i := range walks {
-			if n := walks[i].node; n.kind == kindInner && countCommonBits(&n.key, walks[i].key) >= int(n.depth) {
-				side := getBit(walks[i].key, int(n.depth))
-				child := n.children[side]
-				walks[i].node, hasMoved = child, true
-				loaded |= child.key[31] | byte(child.leafCount)
-				if loadSiblings { // child is a sibling too if the key is inserted above it
-					loaded |= n.children[1-side].hash[0] | n.children[1-side].hash[31] | child.hash[31]
-				}
+	var siblings [walkCount]*header
+	for len(walks) > 0 {
+		count := 0
+		for _, w := range walks {
+			switch n := w.node; {
+			case !n.contains(w.key):
+			case n.kind == kindInner:
+				side := getBit(w.key, int(n.depth))
+				walks[count], siblings[count] = walk{n.getChild(side).header, w.key}, n.getChild(1-side).header
+				count++
+			case !loadSiblings:
+				loaded |= loadValue(n.getValue())
+			}
+		}
+		walks = walks[:count]
+		for i, w := range walks {
+			loaded |= w.node.loadHeader()
+			if loadSiblings {
+				loaded |= siblings[i].loadHeader()
 			}
 		}
 	}
@@ -40,42 +48,72 @@ func advanceWalks(walks []walk, loadSiblings bool) {
 }
 
 // PrefetchValues loads into the processor's cache what Get of each key will read.
-func (e *Editor) PrefetchValues(keys []Key) { e.root.prefetch(keys, false) }
+func (t Trie) PrefetchValues(keys []Key) { t.prefetch(keys, false) }
 
-// PrefetchPaths loads into the processor's cache what a commit of each key will read. A commit of
+// PrefetchPaths loads into the processor's cache what an Apply of each key will read. An Apply of
 // many keys does so by itself.
-func (e *Editor) PrefetchPaths(keys []Key) { e.root.prefetch(keys, true) }
+func (t Trie) PrefetchPaths(keys []Key) { t.prefetch(keys, true) }
 
-func (n *node) prefetch(keys []Key, isUpdate bool) {
-	if n == nil {
+func (t Trie) prefetch(keys []Key, isUpdate bool) {
+	if t.root.isNil() {
 		return
 	}
-	var loaded byte
-	var buffer [walkCount]walk
+	defer t.pin.KeepAlive()
+	var walks [walkCount]walk
 	for chunk := range slices.Chunk(keys, walkCount) {
-		walks := buffer[:len(chunk)]
-		for i := range walks {
-			walks[i] = walk{n, &chunk[i]}
+		for i := range chunk {
+			walks[i] = walk{t.root.header, &chunk[i]}
 		}
-		advanceWalks(walks, isUpdate)
-		for _, w := range walks {
-			if !isUpdate && w.node.key == *w.key {
-				loaded |= loadValue(w.node.value)
+		advanceWalks(walks[:len(chunk)], isUpdate)
+	}
+}
+
+func prefetchUpdates(n node, updates []sortedUpdate) {
+	if n.isNil() || len(updates) <= 2 { // too few to overlap
+		return
+	}
+	var walks [walkCount]walk
+	var loaded byte
+	for i, update := range updates {
+		walks[i] = walk{n.header, &update.Key}
+		loaded |= update.Key[0] | loadValue(update.Value)
+	}
+	runtime.KeepAlive(loaded)
+	advanceWalks(walks[:len(updates)], true)
+}
+
+func (n *header) prefetchChildren() {
+	runtime.KeepAlive(n.getChild(0).loadHeader() | n.getChild(1).loadHeader())
+}
+
+// prefetchSubtree loads the first nodes below root breadth first.
+func prefetchSubtree(root node) {
+	var buffer [2 * maxPrefetchedLeaves]*header
+	var loaded byte
+	for queue, start := append(buffer[:0], root.header), 0; start < len(queue); {
+		level := queue[start:]
+		start = len(queue)
+		for _, n := range level {
+			if n.kind == kindLeaf {
+				loaded |= loadValue(n.getValue())
+			} else if n.kind == kindInner && len(queue)+2 <= cap(queue) {
+				queue = append(queue, n.getChild(0).header, n.getChild(1).header)
 			}
+		}
+		for _, n := range queue[start:] {
+			loaded |= n.loadHeader()
 		}
 	}
 	runtime.KeepAlive(loaded)
 }
 
-func (n *node) prefetchChildren() {
-	left, right := n.children[0], n.children[1]
-	runtime.KeepAlive(int(left.kind|right.kind) | int(left.hash[0]|right.hash[0]) | len(left.value) | len(right.value))
-}
+// loadHeader reads both cache lines of a header that is not aligned.
+func (n *header) loadHeader() byte { return byte(n.children[0]) | n.keyHead[len(n.keyHead)-1] }
 
 // loadValue reads each cache line of a short value.
 func loadValue(value []byte) byte {
 	if len(value) == 0 {
 		return 0
 	}
-	return value[0] | value[len(value)/2] | value[len(value)-1]
+	return value[0] | value[len(value)/3] | value[2*len(value)/3] | value[len(value)-1]
 }

@@ -35,23 +35,23 @@ func (s *Sample) Wire(c *wire.Codec) {
 }
 
 // accepts reports whether the sample of n is all of n.
-func (s *Sample) accepts(n *node) bool {
+func (s *Sample) accepts(n node) bool {
 	return n.leafCount <= max(1, uint32(s.MaxLeaves))
 }
 
 // chooseWindow returns the sample by rank of a node that s does not accept.
-func (s *Sample) chooseWindow(n *node) window {
+func (s *Sample) chooseWindow(n node) window {
 	start := uint64(binary.BigEndian.Uint32(s.Path[:])) * uint64(n.leafCount) >> 32
 	return window{int(start), max(1, 2*int(s.MaxLeaves)/3)}
 }
 
 // extract returns the trie of the sampled leaves of n. It is incomplete if n lacks one of them.
-func (s *Sample) extract(n *node) *node {
-	for n != nil && n.kind != kindPruned && !s.accepts(n) {
+func (s *Sample) extract(b *builder, n node) node {
+	for !n.isNil() && n.kind != kindPruned && !s.accepts(n) {
 		if s.ByRank {
-			return s.chooseWindow(n).extract(n)
+			return s.chooseWindow(n).extract(b, n)
 		}
-		n = n.children[getBit(&s.Path, int(n.depth))]
+		n = n.getChild(getBit(&s.Path, int(n.depth)))
 	}
 	return n
 }
@@ -75,31 +75,29 @@ func (w window) intersect(first, end, leafCount int) window {
 	return window{max(0, w.start-first), direct + wrapped}
 }
 
-func (w window) extract(n *node) *node {
+func (w window) extract(b *builder, n node) node {
 	if n.kind == kindPruned || w.length >= int(n.leafCount) {
 		return n
 	}
-	windows := w.split(n.countLeftLeaves(), int(n.leafCount))
+	windows := w.split(n.countLeftLeaves(n.getChildren()), int(n.leafCount))
 	for side := range windows {
 		if windows[1-side].length == 0 {
-			return windows[side].extract(n.children[side])
+			return windows[side].extract(b, n.getChild(side))
 		}
 	}
-	part := &node{kind: kindInner, key: n.key, depth: n.depth, leafCount: uint32(w.length)}
-	for side, child := range n.children {
-		part.children[side] = windows[side].extract(child)
-		if !part.children[side].isComplete() {
-			return part.children[side]
+	var parts [2]node
+	for side := range parts {
+		if parts[side] = windows[side].extract(b, n.getChild(side)); !parts[side].isComplete() {
+			return parts[side]
 		}
 	}
-	part.computeHash()
-	return part
+	return b.newParent(n.getPrefix(), parts[0], parts[1])
 }
 
 // countLeftLeaves is correct for an inner node unless both of its children are pruned.
-func (n *node) countLeftLeaves() int {
-	if n.children[0].kind == kindPruned {
-		return int(n.leafCount) - int(n.children[1].leafCount)
+func (n node) countLeftLeaves(children [2]node) int {
+	if children[0].kind == kindPruned {
+		return int(n.leafCount) - int(children[1].leafCount)
 	}
-	return int(n.children[0].leafCount)
+	return int(children[0].leafCount)
 }

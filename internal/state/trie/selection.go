@@ -89,7 +89,7 @@ func (c cursor) equals(other cursor) bool {
 
 // enter applies the selectors that contain the inner node n, and keeps those strictly inside it. A
 // selector that diverges from n stops here, since n proves that its prefix is empty.
-func (c cursor) enter(n *node, sample *Sample) cursor {
+func (c cursor) enter(n node, sample *Sample) cursor {
 	// In sorted order, the selectors strictly inside n are contiguous, and follow those that contain n.
 	for ; len(c.selectors) > 0; c.selectors = c.selectors[1:] {
 		if first := &c.selectors[0]; n.overlaps(&first.Prefix) {
@@ -114,7 +114,7 @@ func (c cursor) enter(n *node, sample *Sample) cursor {
 
 // split returns the cursors of the children of n, which c has entered. Only a window needs leftCount,
 // the number of leaves of the left child.
-func (c cursor) split(n *node, sample *Sample, leftCount int) (children [2]cursor) {
+func (c cursor) split(n node, sample *Sample, leftCount int) (children [2]cursor) {
 	if c.all {
 		return [2]cursor{c, c}
 	}
@@ -135,10 +135,10 @@ func (c cursor) split(n *node, sample *Sample, leftCount int) (children [2]curso
 }
 
 // descend returns the cursors of the children of the inner node n, whose own children are set.
-func (c cursor) descend(n *node, sample *Sample) (children [2]cursor, hasWindow bool) {
+func (c cursor) descend(n node, sample *Sample) (children [2]cursor, hasWindow bool) {
 	c = c.enter(n, sample)
 	if c.window.length == 0 {
 		return c.split(n, sample, 0), false
 	}
-	return c.split(n, sample, n.countLeftLeaves()), true
+	return c.split(n, sample, n.countLeftLeaves(n.getChildren())), true
 }

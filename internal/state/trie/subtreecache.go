@@ -1,10 +1,6 @@
 package trie
 
-import (
-	"runtime"
-
-	"github.com/lomafreight/septet/schema"
-)
+import "github.com/lomafreight/septet/schema"
 
 // A subtreeCache is emptied at either limit, and then takes about 12 MB.
 const maxSubtreeCacheLength, maxCachedSubtrees = 4 << 20, 50_000
@@ -27,7 +23,7 @@ type subtreeKey struct {
 type subtreeEncoding struct{ start, end, nodeCount uint32 }
 
 // encodeSubtree is e.encodeChanged for a cursor that selects every leaf.
-func (s *subtreeCache) encodeSubtree(e *deltaEncoder, n *node, knownBits int, base baseNode) {
+func (s *subtreeCache) encodeSubtree(e *deltaEncoder, n node, knownBits int, base baseNode) {
 	_, isPacked := e.writer.(*packedWriter)
 	key := subtreeKey{next: n.hash, reference: e.reference.subtree.getHash(), knownBits: uint16(knownBits), isPacked: isPacked}
 	if base.cursor.all {
@@ -37,9 +33,6 @@ func (s *subtreeCache) encodeSubtree(e *deltaEncoder, n *node, knownBits int, ba
 		e.output = append(e.output, s.data[cached.start:cached.end]...)
 		e.nodeCount += int(cached.nodeCount)
 		return
-	}
-	if !base.cursor.all {
-		prefetchSubtree(n)
 	}
 	start, nodeCount := len(e.output), e.nodeCount
 	e.encodeChanged(n, cursor{all: true}, knownBits, base)
@@ -58,19 +51,4 @@ func (s *subtreeCache) addEncoding(key subtreeKey, encoded []byte, nodeCount int
 	}
 	s.encodings[key] = subtreeEncoding{uint32(len(s.data)), uint32(len(s.data) + len(encoded)), uint32(nodeCount)}
 	s.data = append(s.data, encoded...)
-}
-
-// prefetchSubtree loads the first nodes below root breadth first, so that their cache misses overlap.
-func prefetchSubtree(root *node) {
-	queue := append(make([]*node, 0, 128), root)
-	var loaded byte
-	for index := 0; index < len(queue); index++ {
-		n := queue[index]
-		loaded |= loadValue(n.value)
-		if n.kind == kindInner && len(queue)+2 <= cap(queue) {
-			n.prefetchChildren()
-			queue = append(queue, n.children[0], n.children[1])
-		}
-	}
-	runtime.KeepAlive(loaded)
 }

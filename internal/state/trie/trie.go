@@ -7,165 +7,177 @@
 //
 // Invariants: the root hash is a function of the contents alone, not of the order of updates. A
 // Trie never changes, shares its nodes with the versions derived from it, and is safe for
-// concurrent readers. Values are not copied: neither side may modify one after passing it.
+// concurrent readers.
+//
+// The nodes are in the arena. A Trie or Partial has the pin of its version, so holding the value is all that a
+// reader does, and it retains no other version. Each exported function keeps the pins of its arguments alive until its
+// last read, and returns copies of values: no pointer into the arena leaves the package, except for the duration of a call of a LeafCodec.
 package trie
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"iter"
 
+	"github.com/lomafreight/septet/internal/base/arena"
 	"github.com/lomafreight/septet/schema"
 )
 
-type nodeKind uint8
-
-// The first two kinds lead the hash input of a node. The others occur only in a Partial.
-const (
-	kindLeaf nodeKind = iota
-	kindInner
-	kindPruned     // only its hash is known
-	kindIncomplete // an inner node with a pruned descendant
-)
-
-type node struct {
-	children  [2]*node
-	leafCount uint32
-	// depth is the number of leading bits of key that all leaves below share: KeyBits for a leaf.
-	depth uint16
-	kind  nodeKind
-	key   Key // zero after depth bits
-	hash  schema.Hash
-	value []byte
+// A Trie is one immutable version of the map. The zero Trie is empty. Equal Tries have equal contents, but only Root shows the converse.
+type Trie struct {
+	root node
+	pin  *arena.Pin
 }
 
-// computeHash sets the hash of a leaf, or of an inner node whose children have theirs.
-func (n *node) computeHash() {
-	var buffer [256]byte
-	input := append(append(buffer[:0], byte(min(n.kind, kindInner))), n.key[:]...)
-	if n.kind == kindLeaf {
-		input = append(input, n.value...)
-	} else {
-		input = binary.BigEndian.AppendUint32(append(input, byte(n.depth)), n.leafCount)
-		input = append(append(input, n.children[0].hash[:]...), n.children[1].hash[:]...)
-	}
-	n.hash = sha256.Sum256(input)
-}
+// Get returns a copy of the value of key, and whether key is present.
+func (t Trie) Get(key Key) ([]byte, bool) { return t.AppendValue(nil, key) }
 
-// getValue returns the value of key below n, which may be nil.
-func (n *node) getValue(key *Key) ([]byte, bool) {
+// AppendValue appends the value of key to buffer, and reports whether key is present.
+func (t Trie) AppendValue(buffer []byte, key Key) ([]byte, bool) {
+	defer t.pin.KeepAlive()
+	n := t.root
 	// Without the comparison, a key of an absent prefix would walk a whole path of another one.
-	for n != nil && n.kind == kindInner && countCommonBits(&n.key, key) >= int(n.depth) {
-		n = n.children[getBit(key, int(n.depth))]
+	for !n.isNil() && n.contains(&key) {
+		if n.kind == kindLeaf {
+			return append(buffer, n.getValue()...), true
+		}
+		n = n.getChild(getBit(&key, int(n.depth)))
 	}
-	if n == nil || n.kind != kindLeaf || n.key != *key {
-		return nil, false
+	return buffer, false
+}
+
+// Len returns the number of keys.
+func (t Trie) Len() int {
+	defer t.pin.KeepAlive()
+	return t.root.countLeaves()
+}
+
+// Root returns the Merkle root, which is zero for the empty Trie.
+func (t Trie) Root() schema.Hash {
+	defer t.pin.KeepAlive()
+	return t.root.getHash()
+}
+
+// Subtree returns the Trie of the keys in prefix, which retains all of t. It takes O(log n) time and does not allocate.
+func (t Trie) Subtree(prefix Prefix) Trie {
+	defer t.pin.KeepAlive()
+	return Trie{t.root.findSubtree(&prefix), t.pin}
+}
+
+// Count returns the number of keys in prefix.
+func (t Trie) Count(prefix Prefix) int { return t.Subtree(prefix).Len() }
+
+// All yields every key and a copy of its value in key order.
+func (t Trie) All() iter.Seq2[Key, []byte] { return t.From(Key{}) }
+
+// From is All without the keys below start.
+func (t Trie) From(start Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		defer t.pin.KeepAlive()
+		var values valueCopier
+		t.root.visitLeaves(&start, false, func(leaf node) bool { return yield(*leaf.getLongKey(), values.copyValue(leaf)) })
 	}
-	return n.value, true
+}
+
+// Scan is All for the keys in prefix.
+func (t Trie) Scan(prefix Prefix) iter.Seq2[Key, []byte] { return t.Subtree(prefix).All() }
+
+// ScanFrom is Scan without the keys below start.
+func (t Trie) ScanFrom(prefix Prefix, start Key) iter.Seq2[Key, []byte] {
+	return t.Subtree(prefix).From(start)
+}
+
+// A LeafSummary describes a leaf without its value.
+type LeafSummary struct {
+	// Hash covers the key and the value.
+	Hash        schema.Hash
+	ValueLength int
+}
+
+// SummarizeFrom is From with the summary of each leaf.
+func (t Trie) SummarizeFrom(start Key) iter.Seq2[Key, LeafSummary] {
+	return func(yield func(Key, LeafSummary) bool) {
+		defer t.pin.KeepAlive()
+		t.root.visitLeaves(&start, false, func(leaf node) bool {
+			return yield(*leaf.getLongKey(), LeafSummary{leaf.hash, len(leaf.getValue())})
+		})
+	}
+}
+
+// ChangedSince yields the keys that old lacks or maps to another value, and copies of their values in t, in
+// key order. It skips the subtrees that the two have in common.
+func (t Trie) ChangedSince(old Trie) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		defer t.pin.KeepAlive()
+		defer old.pin.KeepAlive()
+		var values valueCopier
+		t.root.visitChanges(old.root, func(leaf node) bool { return yield(*leaf.getLongKey(), values.copyValue(leaf)) })
+	}
+}
+
+// A valueCopier copies values into shared blocks, whose length doubles up to maxValueBlockLength.
+type valueCopier struct{ block []byte }
+
+const maxValueBlockLength = 4096
+
+func (c *valueCopier) copyValue(leaf node) []byte {
+	value := leaf.getValue()
+	if c.block == nil || len(value) > cap(c.block)-len(c.block) {
+		c.block = make([]byte, 0, max(len(value), min(2*cap(c.block), maxValueBlockLength)))
+	}
+	start := len(c.block)
+	c.block = append(c.block, value...)
+	return c.block[start:len(c.block):len(c.block)]
 }
 
 // findSubtree returns the node that holds exactly the keys in prefix, or nil if there is none.
 // If the search reaches a pruned node, it returns that node.
-func (n *node) findSubtree(prefix Prefix) *node {
-	for n != nil && n.kind != kindPruned {
-		if !n.overlaps(&prefix) {
-			return nil
+func (n node) findSubtree(prefix *Prefix) node {
+	for !n.isNil() && n.kind != kindPruned {
+		if !n.overlaps(prefix) {
+			return node{}
 		}
 		if n.depth >= prefix.length {
 			break
 		}
-		n = n.children[getBit(&prefix.key, int(n.depth))]
+		n = n.getChild(getBit(&prefix.key, int(n.depth)))
 	}
 	return n
 }
 
-// visitLeaves yields the leaves below n in key order, skipping keys below start unless it is nil.
-// It returns false if yield does.
-func (n *node) visitLeaves(start *Key, yield func(Key, []byte) bool) bool {
-	if n == nil {
+// visitLeaves visits the leaves below n in key order, skipping keys below start unless it is nil.
+// It returns false if visit does.
+func (n node) visitLeaves(start *Key, isPrefetched bool, visit func(leaf node) bool) bool {
+	if n.isNil() {
 		return true
 	}
-	if start != nil && countCommonBits(&n.key, start) < int(n.depth) {
-		if bytes.Compare(n.key[:], start[:]) < 0 {
+	if start != nil && !n.contains(start) {
+		if key := n.getKey(); bytes.Compare(key[:], start[:]) < 0 {
 			return true
 		}
 		start = nil
 	}
-	if n.kind == kindInner {
-		return n.children[0].visitLeaves(start, yield) && n.children[1].visitLeaves(start, yield)
+	if n.kind == kindLeaf {
+		return visit(n)
 	}
-	return yield(n.key, n.value)
+	if !isPrefetched && start == nil && n.leafCount <= maxPrefetchedLeaves {
+		prefetchSubtree(n)
+		isPrefetched = true
+	}
+	return n.getChild(0).visitLeaves(start, isPrefetched, visit) && n.getChild(1).visitLeaves(start, isPrefetched, visit)
 }
 
-// visitChanges yields the leaves below n that are not below old. It returns false if yield does.
-func (n *node) visitChanges(old *node, yield func(Key, []byte) bool) bool {
-	if n == nil {
+// visitChanges visits the leaves below n that are not below old. It returns false if visit does.
+func (n node) visitChanges(old node, visit func(leaf node) bool) bool {
+	if n.isNil() {
 		return true
 	}
-	switch old = old.findSubtree(n.getPrefix()); {
+	prefix := n.getPrefix()
+	switch old = old.findSubtree(&prefix); {
 	case old.getHash() == n.hash:
 		return true
 	case n.kind == kindLeaf:
-		return yield(n.key, n.value)
+		return visit(n)
 	default:
-		return n.children[0].visitChanges(old, yield) && n.children[1].visitChanges(old, yield)
+		return n.getChild(0).visitChanges(old, visit) && n.getChild(1).visitChanges(old, visit)
 	}
-}
-
-func (n *node) getPrefix() Prefix { return Prefix{n.key, n.depth} }
-
-// overlaps reports whether the prefix of n contains prefix or is contained in it.
-func (n *node) overlaps(prefix *Prefix) bool {
-	return countCommonBits(&n.key, &prefix.key) >= int(min(n.depth, prefix.length))
-}
-
-// isComplete reports whether every leaf below n, which may be nil, is known.
-func (n *node) isComplete() bool { return n == nil || n.kind <= kindInner }
-
-func (n *node) getHash() schema.Hash {
-	if n == nil {
-		return schema.Hash{}
-	}
-	return n.hash
-}
-
-func (n *node) countLeaves() int {
-	if n == nil {
-		return 0
-	}
-	return int(n.leafCount)
-}
-
-// A Trie is one immutable version of the map. The zero Trie is empty.
-type Trie struct {
-	root *node
-}
-
-// Get returns the value of key and whether key is present.
-func (t Trie) Get(key Key) ([]byte, bool) { return t.root.getValue(&key) }
-
-// Len returns the number of keys.
-func (t Trie) Len() int { return t.root.countLeaves() }
-
-// Root returns the Merkle root, which is zero for the empty Trie.
-func (t Trie) Root() schema.Hash { return t.root.getHash() }
-
-// Subtree returns the Trie of the keys in prefix. It takes O(log n) time and does not allocate.
-func (t Trie) Subtree(prefix Prefix) Trie { return Trie{t.root.findSubtree(prefix)} }
-
-// All yields every key and its value in key order.
-func (t Trie) All() iter.Seq2[Key, []byte] {
-	return func(yield func(Key, []byte) bool) { t.root.visitLeaves(nil, yield) }
-}
-
-// From yields the keys that are not less than start, and their values, in key order.
-func (t Trie) From(start Key) iter.Seq2[Key, []byte] {
-	return func(yield func(Key, []byte) bool) { t.root.visitLeaves(&start, yield) }
-}
-
-// ChangedSince yields the keys that old lacks or maps to another value, and their values in t, in
-// key order. It skips the subtrees that the two have in common.
-func (t Trie) ChangedSince(old Trie) iter.Seq2[Key, []byte] {
-	return func(yield func(Key, []byte) bool) { t.root.visitChanges(old.root, yield) }
 }

@@ -88,7 +88,7 @@ func TestTrieMatchesMap(t *testing.T) {
 		if expected := computeNaiveRoot(slices.SortedFunc(maps.Keys(model), compareKeys), model); after.Root() != expected {
 			t.Fatalf("root is %s, expected %x", after.Root(), expected)
 		}
-		if joined := Join(after.Subtree(NewPrefix(Key{}, 1)), after.Subtree(NewPrefix(Key{0x80}, 1))); joined.Root() != after.Root() {
+		if joined := after.Subtree(NewPrefix(Key{}, 1)).Append(after.Subtree(NewPrefix(Key{0x80}, 1))); joined.Root() != after.Root() {
 			t.Fatalf("joined halves have root %s, expected %s", joined.Root(), after.Root())
 		}
 	}

@@ -1,8 +1,8 @@
-package replica
+package arena
 
 import "golang.org/x/sys/unix"
 
-// requestHugePages marks the pages of memory, also for their later uses.
-func requestHugePages(memory []byte) {
+// RequestHugePages asks the kernel to back memory with huge pages.
+func RequestHugePages(memory []byte) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // It fails only on a kernel without huge pages.
 }

@@ -1,0 +1,198 @@
+package arena
+
+import (
+	"math/bits"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// A collection starts when the bytes allocated since the last one reach a fraction of Go's heap goal. So the garbage
+// in the arena follows GOGC and GOMEMLIMIT, and the cost of a collection per allocated byte is constant.
+const minTriggerLength, heapGoalDivisor = 4 << 20, 10
+
+// collector is the state that passes from one collection to the next.
+var collector struct {
+	mutex sync.Mutex
+	// goCycleCount is the number of Go's collections at the start of the last one.
+	goCycleCount uint64
+}
+
+var isPoisoning atomic.Bool
+
+// EnablePoisoning makes collections overwrite the nodes that they free, as they always do in a build with -race.
+// It is off by default because it writes to every freed slot. Tests turn it on, so that a use after a free shows.
+func EnablePoisoning() { isPoisoning.Store(true) }
+
+// PoisonByte fills a poisoned node.
+const PoisonByte = 0xdb
+
+// Collect frees the nodes that no reachable Pin holds, and returns when it has. Tests and measurements call it.
+func Collect() { global.collect(true) }
+
+func (h *heap) scheduleCollection() {
+	if h.isCollectionScheduled || h.allocatedLength < h.triggerLength {
+		return
+	}
+	// The goal may have grown since the last collection.
+	if h.triggerLength = computeTriggerLength(); h.allocatedLength < h.triggerLength {
+		return
+	}
+	h.isCollectionScheduled = true
+	go func() {
+		h.collect(false)
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.isCollectionScheduled = false
+		h.scheduleCollection()
+	}()
+}
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+func computeTriggerLength() int {
+	const maxTriggerLength = 1 << 30 // with GOGC=off, the goal is unbounded
+	return int(min(max(readMetric("/gc/heap/goal:bytes")/heapGoalDivisor, minTriggerLength), maxTriggerLength))
+}
+
+// collect holds h.mutex only to list the pages and roots, and to sweep. Marking needs no barrier, because
+// nodes are immutable: whatever a later root holds is either below a listed root or was allocated later.
+func (h *heap) collect(isExact bool) {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	// Only Go's collector finds the unreachable Pins. If it has run several times, it has found most.
+	const cycleMetric, minGoCycles = "/gc/cycles/total:gc-cycles", 3
+	if isExact || readMetric(cycleMetric) < collector.goCycleCount+minGoCycles {
+		runtime.GC()
+	}
+	collector.goCycleCount = readMetric(cycleMetric)
+
+	m := h.startMarking()
+	acquireReads()
+	m.markAll()
+	if isRaceBuild || isPoisoning.Load() {
+		m.poisonGarbage()
+	}
+	h.sweep(m)
+}
+
+// A marking is the state of one collection.
+type marking struct {
+	// candidates are the pages that had nodes and no owner at the start.
+	candidates []*page
+	// These are indexed by page number. A slot of a candidate is marked if it is reachable or was free at the start.
+	marks       []bitmap
+	hasBranches []bool
+	// stack has the marked branch nodes whose children have yet to be marked.
+	stack []Ref
+}
+
+func (h *heap) startMarking() *marking {
+	// Most roots are checked outside the mutex. An Allocator keeps a Pin alive until it has added the roots that
+	// derive from it, so those of a Pin found unreachable here are in h.roots below.
+	h.mutex.Lock()
+	earlier, pageCount := h.roots, len(h.pages)
+	h.roots = nil
+	h.mutex.Unlock()
+	earlier = slices.DeleteFunc(earlier, func(r root) bool { return r.pin.Value() == nil })
+	const sparePageCount = 2 * maxRegionPages
+	m := &marking{candidates: make([]*page, 0, pageCount), marks: make([]bitmap, 0, pageCount+sparePageCount)}
+
+	h.mutex.Lock()
+	h.roots, h.allocatedLength = append(earlier, h.roots...), 0
+	roots := h.roots
+	m.marks, m.hasBranches = slices.Grow(m.marks, len(h.pages))[:len(h.pages)], make([]bool, len(h.pages))
+	for number, p := range h.pages {
+		if p == nil || p.isEmpty {
+			continue
+		}
+		m.hasBranches[number] = p.class < firstDataClass
+		if !p.isOwned {
+			m.candidates, m.marks[number] = append(m.candidates, p), p.free
+		}
+	}
+	h.mutex.Unlock()
+	for _, r := range roots {
+		m.markNode(r.ref)
+	}
+	return m
+}
+
+func (m *marking) markNode(ref Ref) {
+	number, line := ref>>offsetBits, ref%(1<<offsetBits)/unitsPerLine
+	if word := &m.marks[number][line/64]; *word>>(line%64)&1 == 0 {
+		*word |= 1 << (line % 64)
+		if m.hasBranches[number] {
+			m.stack = append(m.stack, ref)
+		}
+	}
+}
+
+// markAll loads several branch nodes before it uses any, so that their cache misses overlap. It reads no data node.
+func (m *marking) markAll() {
+	var loaded [64]Children
+	for len(m.stack) > 0 {
+		start := max(0, len(m.stack)-len(loaded))
+		count := len(m.stack) - start
+		for i, ref := range m.stack[start:] {
+			loaded[i] = *(*Children)(ref.GetPointer())
+		}
+		m.stack = m.stack[:start]
+		for _, children := range loaded[:count] {
+			m.markNode(children[0])
+			m.markNode(children[1])
+		}
+	}
+}
+
+func (m *marking) findGarbage(p *page) (garbage bitmap) {
+	for i, slots := range &sizeClasses[p.class].slots {
+		garbage[i] = slots &^ m.marks[p.number][i]
+	}
+	return garbage
+}
+
+func (m *marking) poisonGarbage() {
+	poison := slices.Repeat([]byte{PoisonByte}, pageLength)
+	for _, p := range m.candidates {
+		for i, word := range m.findGarbage(p) {
+			for ; word != 0; word &= word - 1 {
+				offset := sizeClasses[p.class].getSlotOffset(64*i + bits.TrailingZeros64(word))
+				copy(p.memory[offset:][:p.getSlotLength()], poison)
+			}
+		}
+	}
+}
+
+// sweep frees the unmarked slots. Those of a page that has an owner by now wait for the next collection.
+func (h *heap) sweep(m *marking) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, p := range m.candidates {
+		if !p.isOwned {
+			for i, word := range m.findGarbage(p) {
+				p.free[i] |= word
+			}
+		}
+	}
+	h.availablePages, h.statistics.LiveLength = [classCount][]*page{}, 0
+	for _, p := range h.pages {
+		switch {
+		case p == nil || p.isEmpty || p.isOwned:
+		case p.free == sizeClasses[p.class].slots:
+			h.clearPage(p)
+		default:
+			h.statistics.LiveLength += (sizeClasses[p.class].slotCount - p.free.countBits()) * p.getSlotLength()
+			h.offerPage(p)
+		}
+	}
+	h.triggerLength = computeTriggerLength()
+	h.dropUnusedRegions(h.triggerLength)
+	h.statistics.CollectionCount++
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package arena
+
+// RequestHugePages has no effect on this system.
+func RequestHugePages([]byte) {}

@@ -1,0 +1,8 @@
+//go:build !race
+
+package arena
+
+const isRaceBuild = false
+
+func releaseReads() {}
+func acquireReads() {}
