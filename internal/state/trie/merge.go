@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/lomafreight/septet/internal/base/arena"
 )
 
 // An Update sets Key to Value, or deletes it if Value is nil.
@@ -44,22 +46,37 @@ func (t Trie) Apply(updates []Update) Trie {
 		sorted[i] = sortedUpdate{binary.BigEndian.Uint64(updates[i].Key[:]), &updates[i]}
 	}
 	slices.SortFunc(sorted, compareUpdates)
-	m := merger{minForkUpdates: max(minTaskUpdates, len(updates)/min(2*runtime.GOMAXPROCS(0)-1, maxTaskCount))}
-	return m.finish(m.mergeUpdates(t.root, sorted, false))
+	m := newMerger(max(minTaskUpdates, len(updates)/min(2*runtime.GOMAXPROCS(0)-1, maxTaskCount)))
+	root, _ := m.mergeUpdates(t.root, sorted, false)
+	m.flush()
+	applied := m.finish(root)
+	mergers.Put(m)
+	return applied
 }
 
 // A merger is the part of an Apply that runs on one goroutine.
 type merger struct {
 	builder
+	// Each new node passes through the hasher, which must be flushed before the node leaves the goroutine.
+	hasher
 	// The children of a node are merged concurrently if each has minForkUpdates.
 	minForkUpdates int
 }
 
-// mergeUpdates returns the subtree n, which may be nil, with the updates applied. IsPrefetched says
-// that their paths are in the processor's cache.
-func (m *merger) mergeUpdates(n node, updates []sortedUpdate, isPrefetched bool) node {
+// mergers keeps the buffers of their hashers.
+var mergers = sync.Pool{New: func() any { return new(merger) }}
+
+func newMerger(minForkUpdates int) *merger {
+	m, _ := mergers.Get().(*merger)
+	m.minForkUpdates = minForkUpdates
+	return m
+}
+
+// mergeUpdates returns the subtree n, which may be nil, with the updates applied, and its height in the hasher.
+// IsPrefetched says that the paths of the updates are in the processor's cache.
+func (m *merger) mergeUpdates(n node, updates []sortedUpdate, isPrefetched bool) (merged node, height int) {
 	if len(updates) == 0 {
-		return n
+		return n, 0
 	}
 	if !isPrefetched && len(updates) <= walkCount {
 		prefetchUpdates(n, updates)
@@ -74,50 +91,66 @@ func (m *merger) mergeUpdates(n node, updates []sortedUpdate, isPrefetched bool)
 	}
 	if depth == KeyBits {
 		if first.Value == nil {
-			return node{}
+			return node{}, 0
 		}
 		leaf := m.newLeaf(&first.Key, first.Value)
-		leaf.hashLeaf()
-		return leaf
+		return leaf, m.addNode(leaf.header, 0)
 	}
 
-	var children [2]node
+	var oldLeft, oldRight node
 	isReplacement := !n.isNil() && depth == int(n.depth)
-	if isReplacement {
-		children = n.getChildren()
-	} else if !n.isNil() {
-		children[n.getBit(depth)] = n
+	switch {
+	case isReplacement:
+		oldLeft, oldRight = n.getChild(0), n.getChild(1)
+	case n.isNil():
+	case n.getBit(depth) == 0:
+		oldLeft = n
+	default:
+		oldRight = n
 	}
 	middle := 1 - getBit(&first.Key, depth)
 	if len(updates) > 1 {
 		middle = sort.Search(len(updates), func(i int) bool { return getBit(&updates[i].Key, depth) == 1 })
 	}
-	var left, right node
+	left, right, rightHeight := oldLeft, oldRight, 0
 	if min(middle, len(updates)-middle) >= m.minForkUpdates {
-		left, right = m.mergeConcurrently(children, updates[:middle], updates[middle:])
+		left, right = m.mergeConcurrently(oldLeft, oldRight, updates[:middle], updates[middle:])
 	} else {
-		left, right = m.mergeUpdates(children[0], updates[:middle], isPrefetched), m.mergeUpdates(children[1], updates[middle:], isPrefetched)
+		if middle > 0 {
+			left, height = m.mergeUpdates(oldLeft, updates[:middle], isPrefetched)
+		}
+		if middle < len(updates) {
+			right, rightHeight = m.mergeUpdates(oldRight, updates[middle:], isPrefetched)
+		}
 	}
 	switch {
 	case left.isNil():
-		return right
+		return right, rightHeight
 	case right.isNil():
-		return left
-	case left == children[0] && right == children[1]: // only absent keys were deleted
-		return n
+		return left, height
+	case left.ref == oldLeft.ref && right.ref == oldRight.ref: // only absent keys were deleted
+		return n, 0
 	case isReplacement:
-		return m.newParent(n.getPrefix(), left, right)
+		merged = m.copyInner(n)
 	default:
-		return m.newParent(NewPrefix(first.Key, depth), left, right)
+		merged = m.newInner(new(NewPrefix(first.Key, depth)), 0)
 	}
+	merged.children, merged.leafCount = arena.Children{left.ref, right.ref}, left.leafCount+right.leafCount
+	return merged, m.addNode(merged.header, max(height, rightHeight))
 }
 
-func (m *merger) mergeConcurrently(children [2]node, leftUpdates, rightUpdates []sortedUpdate) (left, right node) {
+// mergeConcurrently returns nodes that have their hashes.
+func (m *merger) mergeConcurrently(oldLeft, oldRight node, leftUpdates, rightUpdates []sortedUpdate) (left, right node) {
 	var done sync.WaitGroup
-	helper := &merger{minForkUpdates: m.minForkUpdates}
-	done.Go(func() { right = helper.mergeUpdates(children[1], rightUpdates, false) })
-	left = m.mergeUpdates(children[0], leftUpdates, false)
+	helper := newMerger(m.minForkUpdates)
+	done.Go(func() {
+		right, _ = helper.mergeUpdates(oldRight, rightUpdates, false)
+		helper.flush()
+	})
+	left, _ = m.mergeUpdates(oldLeft, leftUpdates, false)
+	m.flush()
 	done.Wait()
 	m.Adopt(&helper.Allocator)
+	mergers.Put(helper)
 	return left, right
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/lomafreight/septet/internal/base/arena"
@@ -170,6 +171,18 @@ func (b *builder) newInner(prefix *Prefix, leafCount uint32) (n node) {
 	return n
 }
 
+// copyInner returns a copy of an inner node.
+func (b *builder) copyInner(original node) (n node) {
+	if original.depth > headBits {
+		n = b.allocateNode(kindInner, arena.LongBranchLength)
+		*(*longHeader)(unsafe.Pointer(n.header)) = *(*longHeader)(unsafe.Pointer(original.header))
+	} else {
+		n = b.allocateNode(kindInner, arena.ShortBranchLength)
+		*n.header = *original.header
+	}
+	return n
+}
+
 // newParent returns the inner node at prefix above two complete nodes.
 func (b *builder) newParent(prefix Prefix, left, right node) node {
 	n := b.newInner(&prefix, left.leafCount+right.leafCount)
@@ -183,18 +196,26 @@ func (b *builder) finish(root node) Trie { return Trie{root, b.Finish(root.ref)}
 // setChildren also sets the hash, from theirs.
 func (n *header) setChildren(left, right node) {
 	n.children = arena.Children{left.ref, right.ref}
-	var input [innerInputLength]byte
-	n.writeInnerInput(&input, &left.hash, &right.hash)
-	n.hash = sha256.Sum256(input[:])
+	var buffer [innerInputLength]byte
+	n.hash = sha256.Sum256(n.appendInnerInput(buffer[:0], &left.hash, &right.hash))
 }
 
 // innerInputLength is that of the kind, the key, the depth, the leaf count and the hashes of the children.
 const innerInputLength = 1 + KeyBits/8 + 1 + 4 + 2*sha256.Size
 
-func (n *header) writeInnerInput(input *[innerInputLength]byte, left, right *schema.Hash) {
-	input[0], *(*Key)(input[1:]), input[33] = byte(kindInner), n.getKey(), byte(n.depth)
+func (n *header) appendInnerInput(output []byte, left, right *schema.Hash) []byte {
+	output = slices.Grow(output, innerInputLength)
+	input := (*[innerInputLength]byte)(output[len(output):cap(output)])
+	input[0], input[33] = byte(kindInner), byte(n.depth)
+	if n.depth > headBits {
+		*(*Key)(input[1:]) = *n.getLongKey()
+	} else {
+		*(*[16]byte)(input[1:]), *(*[16]byte)(input[17:]) = n.keyHead, [16]byte{}
+	}
 	binary.BigEndian.PutUint32(input[34:], n.leafCount)
-	*(*schema.Hash)(input[38:]), *(*schema.Hash)(input[70:]) = *left, *right
+	*(*schema.Hash)(input[38:]) = *left
+	*(*schema.Hash)(input[70:]) = *right
+	return output[:len(output)+innerInputLength]
 }
 
 // appendLeafInput appends the kind, the key and the value.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 )
 
@@ -111,19 +112,22 @@ func computeNaiveRoot(keys []Key, model map[Key][]byte) [32]byte {
 	return sha256.Sum256(slices.Concat([]byte{1}, prefix[:], binary.BigEndian.AppendUint32([]byte{byte(depth)}, uint32(len(keys))), left[:], right[:]))
 }
 
-// BenchmarkUpdate measures one update, hashing included, in batches of 500 on a million leaves.
+// BenchmarkUpdate measures one update of 200 bytes, hashing included, on 1,600,000 leaves.
 func BenchmarkUpdate(b *testing.B) {
-	const leafCount, batchSize = 1_000_000, 500
-	editor, value, random := Trie{}.Edit(), make([]byte, 64), rand.New(rand.NewPCG(1, 1))
-	setLeaf := func(index int) { editor.Set(sha256.Sum256(binary.AppendUvarint(nil, uint64(index))), value) }
-	for i := range leafCount {
-		setLeaf(i)
+	const leafCount = 1_600_000
+	value, random := make([]byte, 200), rand.New(rand.NewPCG(1, 1))
+	updates := make([]Update, leafCount)
+	for i := range updates {
+		updates[i] = Update{sha256.Sum256(binary.AppendUvarint(nil, uint64(i))), value}
 	}
-	editor.Commit()
-	for i := 1; b.Loop(); i++ {
-		setLeaf(random.IntN(leafCount))
-		if i%batchSize == 0 {
-			editor.Commit()
-		}
+	current := Trie{}.Apply(updates)
+	for _, batchSize := range []int{10, 500, 4000} {
+		b.Run(strconv.Itoa(batchSize), func(b *testing.B) {
+			for i := 1; b.Loop(); i++ {
+				if i%batchSize == 0 {
+					current = current.Apply(updates[random.IntN(leafCount-batchSize):][:batchSize])
+				}
+			}
+		})
 	}
 }
