@@ -52,10 +52,8 @@ func newLiarCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.settingsPath, "config", "", "the replica's replica.toml `file`")
-	flags.StringSliceVar(&options.plan.Behaviours, "behaviour", nil, "behaviours, by `name`")
+	addBehaviourFlags(command, &options.plan.Behaviours, &options.behaviourPath)
 	flags.StringSliceVar(&options.plan.Accomplices, "accomplice", nil, "member `name` of another liar to collude with")
-	flags.StringVar(&options.behaviourPath, "behaviour-file", "",
-		"`file` of comma-separated behaviours, read every 100 ms; while it exists it replaces --behaviour, and an empty one means honest")
 	flags.DurationVar(&options.plan.ClockOffset, "clock-offset", 0, "`duration` to add to the wall clock, which may be negative")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.clockOffsetPath, "clock-offset-file", "", "`file` of one duration, read every 100 ms; while it exists it replaces --clock-offset")
@@ -69,7 +67,7 @@ func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbo
 	if err != nil {
 		return nil, replica.Inbox{}, err
 	}
-	var lastChange, lastCounts string
+	var lastChange string
 	var hadBehaviours bool
 	applyPlan := func() {
 		plan, err := o.readPlan()
@@ -89,12 +87,7 @@ func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbo
 	}
 	applyPlan()
 	sched.Every(nodeConfig.Scheduler, behaviourPollInterval, applyPlan)
-	sched.Every(nodeConfig.Scheduler, lieReportInterval, func() {
-		if counts := fmt.Sprint(opened.GetLieCounts()); counts != lastCounts {
-			lastCounts = counts
-			nodeConfig.Logger.Info("lies told", "counts", counts)
-		}
-	})
+	logLies(nodeConfig.Scheduler, nodeConfig.Logger, opened.GetLieCounts)
 	newSession := func(key schema.PublicKey, send func(protocol.Frame)) replica.Session {
 		return opened.NewSession(key, send)
 	}
@@ -103,17 +96,41 @@ func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbo
 
 func (o *liarOptions) readPlan() (liar.Plan, error) {
 	plan := o.plan
-	text, err := os.ReadFile(o.behaviourPath)
-	if err == nil {
-		plan.Behaviours = strings.Fields(strings.ReplaceAll(string(text), ",", " "))
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	var err error
+	if plan.Behaviours, err = readBehaviours(o.behaviourPath, plan.Behaviours); err != nil {
 		return plan, err
 	}
-	text, err = os.ReadFile(o.clockOffsetPath)
+	text, err := os.ReadFile(o.clockOffsetPath)
 	if err == nil {
 		plan.ClockOffset, err = time.ParseDuration(strings.TrimSpace(string(text)))
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return plan, nil
 	}
 	return plan, err
+}
+
+// readBehaviours returns the names in the file at path, or defaults if there is no such file.
+func readBehaviours(path string, defaults []string) ([]string, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return defaults, nil
+	}
+	return strings.Fields(strings.ReplaceAll(string(text), ",", " ")), err
+}
+
+func addBehaviourFlags(command *cobra.Command, behaviours *[]string, path *string) {
+	command.Flags().StringSliceVar(behaviours, "behaviour", nil, "behaviours, by `name`")
+	command.Flags().StringVar(path, "behaviour-file", "",
+		"`file` of comma-separated behaviours, read every 100 ms; while it exists it replaces --behaviour, and an empty one means honest")
+}
+
+// logLies logs the result of getCounts whenever it has changed.
+func logLies[T any](scheduler sched.Scheduler, logger *slog.Logger, getCounts func() T) {
+	var lastCounts string
+	sched.Every(scheduler, lieReportInterval, func() {
+		if counts := fmt.Sprint(getCounts()); counts != lastCounts {
+			lastCounts = counts
+			logger.Info("lies told", "counts", counts)
+		}
+	})
 }

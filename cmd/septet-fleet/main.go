@@ -23,7 +23,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newStormCommand(), newResolversCommand(), newMergeCommand(), newLiarCommand(), newCorruptRelayCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
+	root.AddCommand(newStormCommand(), newResolversCommand(), newMergeCommand(), newLiarCommand(), newLyingRelayCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
 	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand(), newSitesCommand(), newSiteReplicaCommand())
 	cli.RefuseLeadingZeros(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -25,8 +25,9 @@ func newDevCommand() *cobra.Command {
 			"registers and resolves the service hello, prints the line \"ready\" and stays in the foreground until\n" +
 			"SIGINT or SIGTERM. It does not restart a replica that is killed. On an existing --dir it resumes.\n\n" +
 			"The directory holds r1, r2 and so on, each with replica.toml, pid, replica.log, keys/ and data/, and the\n" +
-			"shell file env, which points other commands at the cluster.",
-		Example: "  septet dev\n  septet dev --dir /tmp/septet --base-port 9000 --cert-lifetime 30s\n  septet dev --sites 3+3+3",
+			"shell file env, which points other commands at the cluster. With --relays it also holds relay1 and so on,\n" +
+			"each with septet.toml, pid and relay.log. The agent discovers them in the log.",
+		Example: "  septet dev\n  septet dev --dir /tmp/septet --base-port 9000 --cert-lifetime 30s\n  septet dev --sites 3+3+3 --relays 3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.Executable, err = os.Executable()
@@ -48,6 +49,7 @@ func newDevCommand() *cobra.Command {
 		options.SiteSizes, err = parseSiteSizes(text)
 		return err
 	})
+	command.Flags().IntVar(&options.RelayCount, "relays", 0, "`number` of relays, which are spread over the datacenters; more than 6 need Linux")
 	addDurationFlag(command, &options.CertificateLifetime, "cert-lifetime", defaultCertificateLifetime, "lifetime of certificates and endpoint leases, at least 10s")
 	return command
 }
@@ -82,8 +84,12 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 	if command.Flags().Changed("sites") && !slices.EqualFunc(members, options.ListDatacenters(), isInDatacenter) {
 		command.PrintErrf("septet: %s keeps the %d members of its genesis, so --sites has no effect\n", options.Directory, len(members))
 	}
-	command.Printf("Starting %d replicas and an agent in %s on ports %d to %d.\n",
-		len(members), cluster.Directory, cluster.BasePort, cluster.BasePort+devcluster.PortCount-1)
+	servers := strconv.Itoa(len(members)) + " replicas"
+	if options.RelayCount > 0 {
+		servers += ", " + strconv.Itoa(options.RelayCount) + " relays"
+	}
+	command.Printf("Starting %s and an agent in %s on ports %d to %d.\n",
+		servers, cluster.Directory, cluster.BasePort, cluster.BasePort+devcluster.PortCount-1)
 	if err := cluster.Start(ctx); err != nil {
 		return err
 	}

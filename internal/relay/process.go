@@ -20,6 +20,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -32,7 +33,7 @@ const firstContactTimeout = 10 * time.Second
 
 const stateFileCheckInterval = time.Second
 
-// Config configures Run. Every field but Advertise, StatusListen and Faults is required.
+// Config configures Run. Every field but Advertise, StatusListen and NewFaults is required.
 type Config struct {
 	// Client is that of an enrolled host.
 	Client blocking.Config
@@ -41,7 +42,8 @@ type Config struct {
 	// Advertise is the address that a granted relay registers. The default is that of the listener.
 	Advertise netip.AddrPort
 	Logger    *slog.Logger
-	Faults
+	// NewFaults runs once, on the loop of the relay's host.
+	NewFaults func(*host.Host) Faults
 }
 
 // A process is one running relay.
@@ -136,8 +138,12 @@ func (p *process) serveHosts(ctx context.Context, listener net.Listener) (err er
 // startService runs on the loop, so no session sees the service before it is complete.
 func (p *process) startService(ctx context.Context, listener net.Listener) (err error) {
 	s := &service{ctx: ctx, loop: p.loop}
+	var faults Faults
+	if p.config.NewFaults != nil {
+		faults = p.config.NewFaults(p.client.Core())
+	}
 	s.Core, err = NewCore(CoreConfig{
-		Host: p.client.Core(), Entropy: rand.Reader, Faults: p.config.Faults,
+		Host: p.client.Core(), Entropy: rand.Reader, Faults: faults,
 		IsCongested:   func() bool { return s.server.IsCongested() },
 		DeclinesHedge: func(names.Hedge) bool { return s.server.DeclinesHedge(transport.Hedge{IsSync: true}) },
 	})

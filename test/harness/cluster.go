@@ -45,6 +45,9 @@ func OpenCluster(t testing.TB, options devcluster.Options) *Cluster {
 		for number := 1; number <= devcluster.MaxReplicaNumber; number++ {
 			processes = append(processes, cluster.Replica(number))
 		}
+		for number := 1; number <= cluster.RelayCount; number++ {
+			processes = append(processes, cluster.Relay(number))
+		}
 		inspectLogs(t, processes...)
 	})
 	return &Cluster{cluster, t}

@@ -6,7 +6,7 @@
 # A fault is kill, pause, cpu-contention or a list of behaviours. With the prefix flap: it is on for 1 s in every 3 s.
 # The fault restart is a kill and a start 2 s later. With restart-one-empty, the last faulty replica also loses its data.
 # With RELAY_COUNT set, the last machines run relays, which the hosts of their site discover. They are named
-# relay1 and so on, and their faults are kill, pause and corrupt.
+# relay1 and so on, and their faults are kill, pause and the behaviours of `septet-fleet lying-relay`.
 set -u
 # shellcheck source-path=SCRIPTDIR source=common.sh
 . "$(dirname "$0")/common.sh"
@@ -25,7 +25,6 @@ inject_fault() {
 		"${command[@]}" --config "$data/replica/replica.toml" >>"$data/replica.log" 2>&1 &
 		pid=$!
 		;;
-	corrupt) kill -USR1 "$pid" ;;
 	pause) kill -STOP "$pid" ;;
 	cpu-contention) for _ in {1..32}; do timeout $((end - EPOCHSECONDS - 3)) sha256sum /dev/zero & done ;;
 	flap:*) while ((EPOCHSECONDS < end - 5)); do inject_fault "${1#flap:}"; sleep 1; kill -CONT "$pid"; : >"$data/behaviour"; sleep 2; done ;;
@@ -55,7 +54,8 @@ wait_for_quorum() { until septet status --require-quorum >/dev/null 2>&1 || ((EP
 
 run_relay() {
 	local directory=$data/relay relay=relay$((index - 6 - shard_count)) command=(septet relay)
-	[[ ,$faulty, == *,$relay,* && $fault == corrupt ]] && command=(septet-fleet corrupt-relay)
+	: >"$data/behaviour"
+	[[ ,$faulty, == *,$relay,* && ! $fault =~ ^(kill|pause)$ ]] && command=(septet-fleet lying-relay --behaviour-file "$data/behaviour")
 	rm -rf "$directory"; mkdir "$directory"; wait_for_quorum
 	printf '[[group]]\nname = "relay-%s"\nservices = ["_relay"]\nnetworks = ["10.0.0.0/8"]\n' "$index" >"$directory/groups.toml"
 	septet apply "$directory/groups.toml"

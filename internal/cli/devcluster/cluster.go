@@ -1,6 +1,6 @@
 // Package devcluster runs a whole cluster on loopback, for `septet dev`, tests and load generators.
 //
-// Invariants: each replica and the agent is a process of the septet executable. The cluster is set
+// Invariants: each replica, each relay and the agent is a process of the septet executable. The cluster is set
 // up by the commands of the manual, so it has no dealer and no path that production lacks. Every
 // step can be repeated after an interruption. Only processes that the Cluster started are signalled.
 package devcluster
@@ -43,11 +43,14 @@ type Options struct {
 	SiteSizes []int
 	// GetReplicaCommand, if not nil, replaces a replica's command, for example to run it under taskset.
 	GetReplicaCommand func(number int, command []string) []string
+	// RelayCount relays are spread over the datacenters. GetRelayCommand is as GetReplicaCommand.
+	RelayCount      int
+	GetRelayCommand func(number int, command []string) []string
 	// OnDelay, if not nil, is told every few seconds what a wait is waiting for.
 	OnDelay func(cause error)
 }
 
-// Validate checks the port range, the sites and the lifetime.
+// Validate checks the port range, the sites, the relay count and the lifetime.
 func (o *Options) Validate() error {
 	if maxBasePort := 1<<16 - PortCount; o.BasePort < 1 || o.BasePort > maxBasePort {
 		return fmt.Errorf("base port is %d, expected 1 to %d", o.BasePort, maxBasePort)
@@ -55,6 +58,9 @@ func (o *Options) Validate() error {
 	isOutOfRange := func(size int) bool { return size < 1 || size > schema.MaxMembers }
 	if slices.ContainsFunc(o.SiteSizes, isOutOfRange) || len(o.ListDatacenters()) < schema.MinMembers || len(o.ListDatacenters()) > schema.MaxMembers {
 		return fmt.Errorf("sites have %v replicas, expected at least 1 each and %d to %d in all", o.SiteSizes, schema.MinMembers, schema.MaxMembers)
+	}
+	if o.RelayCount < 0 || o.RelayCount > MaxRelayCount {
+		return fmt.Errorf("relay count is %d, expected 0 to %d", o.RelayCount, MaxRelayCount)
 	}
 	parameters := schema.DefaultParameters(o.CertificateLifetime)
 	return parameters.Validate()
@@ -69,6 +75,7 @@ type Cluster struct {
 
 	mutex    sync.Mutex
 	replicas map[int]*Process
+	relays   map[int]*Process
 	agent    *Process
 }
 
@@ -82,7 +89,7 @@ func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Options: options, replicas: map[int]*Process{}}
+	c := &Cluster{Options: options, replicas: map[int]*Process{}, relays: map[int]*Process{}}
 	c.lock, err = directory.Lock()
 	if err != nil {
 		return nil, err
@@ -129,7 +136,7 @@ func (c *Cluster) checkNoFileIsReplaced() error {
 	return nil
 }
 
-// Start starts the replicas, waits until they serve, enrols the host and writes the file "env". It
+// Start starts the replicas, waits until they serve, enrols the host, writes the file "env" and starts the relays. It
 // also starts the replicas that InitReplica added. It does not start the agent.
 func (c *Cluster) Start(ctx context.Context) error {
 	for number := 1; number <= MaxReplicaNumber; number++ {
@@ -147,18 +154,21 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.writeEnvironment()
+	if err := c.writeEnvironment(); err != nil {
+		return err
+	}
+	return c.startRelays(ctx)
 }
 
 func (c *Cluster) enrollHost(ctx context.Context) error {
-	const timeout, unlimited = "--timeout=1m", "4294967295"
+	const unlimited = "4294967295"
 	tokenPath := c.Path("host", "join.token")
 	_ = os.Remove(tokenPath) // It exists only after an interruption.
 	defer os.Remove(tokenPath)
 	for _, arguments := range [][]string{
-		{"group", "set", HostGroup, "--service=*", "--network=0.0.0.0/0,::/0", "--max-instances", unlimited, "--operations-per-minute", unlimited, timeout},
-		{"token", "create", HostGroup, "--out", tokenPath, timeout},
-		{"host", "join", "--token", tokenPath, "--name", HostName, "--datacenter", hostDatacenter, timeout},
+		{"group", "set", HostGroup, "--service=*", "--network=0.0.0.0/0,::/0", "--max-instances", unlimited, "--operations-per-minute", unlimited, commandTimeout},
+		{"token", "create", HostGroup, "--out", tokenPath, commandTimeout},
+		{"host", "join", "--token", tokenPath, "--name", HostName, "--datacenter", hostDatacenter, commandTimeout},
 	} {
 		if _, err := c.Run(ctx, arguments...); err != nil {
 			return err
@@ -235,6 +245,11 @@ func (c *Cluster) Close() error {
 		}
 	}
 	stop(c.Agent())
+	for number := 1; number <= c.RelayCount; number++ {
+		if process := c.Relay(number); process != nil {
+			group.Go(process.Kill) // Its withdrawal would wait for replicas that are stopping.
+		}
+	}
 	for number := 1; number <= MaxReplicaNumber; number++ {
 		stop(c.Replica(number))
 	}

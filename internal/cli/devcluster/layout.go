@@ -31,13 +31,16 @@ const (
 
 	hostDatacenter             = "dc1"
 	adminCount, adminThreshold = 3, 2
+	commandTimeout             = "--timeout=1m"
 )
 
-// Offsets from the base port. A replica adds its number to the first three.
+// Offsets from the base port. A replica adds its number to the first three, and a relay its position among those of one IP address to the next two.
 const (
 	replicaPortOffset     = 0
 	logPortOffset         = 20
 	statusPortOffset      = 60
+	relayPortOffset       = 40
+	relayStatusPortOffset = relayPortOffset + relaysPerAddress
 	DNSPortOffset         = 53
 	agentStatusPortOffset = 54
 	// ExamplePortOffset is the port of the example service. The ports above it are unused.

@@ -113,7 +113,7 @@ func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
 		if process := c.Agent(); !process.Running() {
 			return nil, fmt.Errorf("agent: %w", process.describeExit())
 		}
-		if err := checkURL(ctx, c.AgentStatusURL()+"/readyz"); err != nil {
+		if _, err := fetchURL(ctx, c.AgentStatusURL()+"/readyz"); err != nil {
 			return err, nil
 		}
 		resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
@@ -124,18 +124,20 @@ func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
 	})
 }
 
-func checkURL(ctx context.Context, url string) error {
+// fetchURL returns the body of a response with status 200.
+func fetchURL(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s: %s", url, response.Status, body)
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s: %s", url, response.Status, body)
 	}
-	return nil
+	return body, err
 }

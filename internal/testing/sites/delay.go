@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -25,9 +26,31 @@ const (
 	maxChunkCount, chunkLength = 256, 16 << 10
 )
 
-// LoadDialer returns the Dialer that delays this process's connections to the replicas of other
-// sites. It returns nil, the default Dialer, unless Run has started the process.
+// LoadDialer returns the Dialer that delays this process's connections to the replicas and relays of other
+// sites. It returns nil, the default Dialer, unless the process has the settings of a Cluster.
 func LoadDialer() (transport.Dialer, error) {
+	emulation, err := LoadEmulation()
+	if emulation == nil {
+		return nil, err
+	}
+	sourcePrefix := os.Getenv(sourceVariable)
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		var source netip.Addr
+		if sourcePrefix != "" { // One address would run out of ports.
+			source, _ = netip.ParseAddr(fmt.Sprint(sourcePrefix, 1+rand.N(254))) // The zero address lets the kernel choose.
+		}
+		return emulation.DialFrom(ctx, source, network, address)
+	}, nil
+}
+
+// An Emulation is the network as one process sees it.
+type Emulation struct {
+	delay           time.Duration
+	remoteAddresses []string
+}
+
+// LoadEmulation returns nil unless the process has the settings of a Cluster.
+func LoadEmulation() (*Emulation, error) {
 	fields := strings.Fields(os.Getenv(delayVariable))
 	if len(fields) == 0 {
 		return nil, nil
@@ -36,25 +59,56 @@ func LoadDialer() (transport.Dialer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", delayVariable, err)
 	}
-	sourcePrefix := os.Getenv(sourceVariable)
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		var dialer net.Dialer
-		if sourcePrefix != "" { // One address would run out of ports.
-			dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(fmt.Sprint(sourcePrefix, 1+rand.N(254)))}
-		}
-		if !slices.Contains(fields[1:], address) {
-			return dialer.DialContext(ctx, network, address)
-		}
+	return &Emulation{delay, fields[1:]}, nil
+}
+
+// DialFrom opens a TCP or UDP socket. Source may be zero.
+func (e *Emulation) DialFrom(ctx context.Context, source netip.Addr, network, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	isDatagram := strings.HasPrefix(network, "udp")
+	if source.IsValid() && isDatagram {
+		dialer.LocalAddr = &net.UDPAddr{IP: source.AsSlice()}
+	} else if source.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+	}
+	if !slices.Contains(e.remoteAddresses, address) {
+		return dialer.DialContext(ctx, network, address)
+	}
+	if !isDatagram {
 		select {
-		case <-time.After(2 * delay): // the TCP handshake
+		case <-time.After(2 * e.delay): // the TCP handshake
 		case <-ctx.Done():
 		}
-		socket, err := dialer.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return newDelayedConn(socket.(*net.TCPConn), delay), nil
-	}, nil
+	}
+	socket, err := dialer.DialContext(ctx, network, address)
+	switch {
+	case err != nil:
+		return nil, err
+	case isDatagram:
+		return delayedDatagramConn{socket, e.delay}, nil
+	default:
+		return newDelayedConn(socket.(*net.TCPConn), e.delay), nil
+	}
+}
+
+// A delayedDatagramConn delays a socket that has one datagram in flight at a time.
+type delayedDatagramConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c delayedDatagramConn) Write(datagram []byte) (int, error) {
+	copied := slices.Clone(datagram)
+	time.AfterFunc(c.delay, func() { _, _ = c.Conn.Write(copied) }) // A datagram may be lost.
+	return len(datagram), nil
+}
+
+func (c delayedDatagramConn) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	if err == nil {
+		time.Sleep(c.delay)
+	}
+	return length, err
 }
 
 // A delayedConn delays both directions of a socket, so the other end needs no emulation.

@@ -58,7 +58,7 @@ func runBatch(ctx context.Context, program string, commands []string) error {
 
 // getSourcePrefix returns the first three bytes of the addresses that a process dials from.
 func getSourcePrefix(datacenter string, replicaNumber int) string {
-	return fmt.Sprintf("127.%d.%d.", 1+slices.Index(datacenters, datacenter), replicaNumber)
+	return fmt.Sprintf("127.%d.%d.", 1+slices.Index(Datacenters, datacenter), replicaNumber)
 }
 
 func matchPort(field string, member schema.Member) string {
