@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"container/heap"
 	"math"
 	"slices"
 	"time"
@@ -12,8 +11,8 @@ import (
 
 const noDeadline time.Duration = math.MaxInt64
 
-// The indexes find records by deadline and by host. They are outside the sealed state, and may
-// hold stale elements: each use checks the record. So additions need no rollback.
+// The indexes find records by deadline and by host. They are outside the sealed state, and have no pointer
+// for each instance. A timer may be stale: each use checks the record. So its addition needs no rollback.
 type indexes struct {
 	// timers has, for each record that expires, an element at or before its deadline. Extending a
 	// lease does not move it.
@@ -21,32 +20,28 @@ type indexes struct {
 	// deferred has the due timers of hosts, which have no effect under state version 1.
 	deferred []timer
 	// owned has the keys of the instances of each host.
-	owned map[string]*instanceList
+	owned     map[string]keyList
+	ownedKeys keyStore
 
 	recordCache
 	services serviceIndex
 	// prefetchKeys is the buffer of prefetchRecords.
 	prefetchKeys [2 * prefetchCount]trie.Key
 
-	// popped and released, which names the hosts of ended leases, are the removals of the current transaction.
-	popped   []timer
-	released []string
+	// These are the changes of the current transaction, in order.
+	popped           []timer
+	ownershipChanges []ownershipChange
 }
 
-type timer struct {
-	deadline time.Duration
-	key      trie.Key
-}
-
-// An instanceList may repeat a key, and keeps released ones until they are half of it.
-type instanceList struct {
-	keys          []trie.Key
-	releasedCount int
+type ownershipChange struct {
+	host      string
+	instance  trie.Key
+	isRemoval bool
 }
 
 func newIndexes() *indexes {
 	return &indexes{
-		owned: map[string]*instanceList{}, recordCache: makeRecordCache(),
+		owned: map[string]keyList{}, recordCache: makeRecordCache(),
 		services: serviceIndex{byName: map[string]indexedService{}},
 	}
 }
@@ -70,12 +65,12 @@ func (x *indexes) addRecords(records []restoredRecord) {
 			x.services.addRestored(restored.key, record)
 		}
 	}
+	x.commit()
 }
 
 func (x *indexes) addTimer(deadline time.Duration, key trie.Key) {
 	if deadline != noDeadline {
-		x.timers = append(x.timers, timer{deadline, key})
-		heap.Fix(&x.timers, len(x.timers)-1)
+		x.timers.push(timer{deadline, key})
 	}
 }
 
@@ -88,89 +83,52 @@ func (x *indexes) resumeDeferredTimers() {
 
 // popTimerBefore removes the first timer and its duplicates, if its deadline is before age.
 func (x *indexes) popTimerBefore(age time.Duration) (timer, bool) {
-	if len(x.timers) == 0 || x.timers[0].deadline >= age {
+	if x.timers.length == 0 || x.timers.at(0).deadline >= age {
 		return timer{}, false
 	}
-	first := x.timers[0]
-	for len(x.timers) > 0 && x.timers[0] == first {
-		heap.Pop(&x.timers)
+	first := *x.timers.at(0)
+	for x.timers.length > 0 && *x.timers.at(0) == first {
+		x.timers.removeFirst()
 	}
 	x.popped = append(x.popped, first)
 	return first, true
 }
 
 func (x *indexes) addOwnership(host string, instance trie.Key) {
-	list := x.owned[host]
-	if list == nil {
-		list = new(instanceList)
-		x.owned[host] = list
-	}
-	list.keys = append(list.keys, instance)
+	x.changeOwnership(ownershipChange{host, instance, false})
 }
 
-// listOwned returns keys that include those of the instances of host.
-func (x *indexes) listOwned(host string) []trie.Key {
-	if list := x.owned[host]; list != nil {
-		return list.keys
-	}
-	return nil
+func (x *indexes) removeOwnership(host string, instance trie.Key) {
+	x.changeOwnership(ownershipChange{host, instance, true})
 }
 
-// removeOwnership notes the end of one lease of host, and takes effect in commit.
-func (x *indexes) removeOwnership(host string) { x.released = append(x.released, host) }
-
-func (x *indexes) commit(records recordSource) {
-	for _, host := range x.released {
-		list := x.owned[host]
-		if list == nil {
-			continue
-		}
-		if list.releasedCount++; 2*list.releasedCount < len(list.keys) {
-			continue
-		}
-		slices.SortFunc(list.keys, compareKeys)
-		list.keys, list.releasedCount = slices.Clone(slices.DeleteFunc(slices.Compact(list.keys), func(key trie.Key) bool {
-			record, _ := loadRecord[instance](records, key)
-			return record.Host != host
-		})), 0
-		if len(list.keys) == 0 {
-			delete(x.owned, host)
-		}
+func (x *indexes) changeOwnership(change ownershipChange) {
+	list := x.owned[change.host]
+	if x.ownedKeys.update(&list, &change.instance, change.isRemoval); list.head == 0 {
+		delete(x.owned, change.host)
+	} else {
+		x.owned[change.host] = list
 	}
-	x.services.commit(records)
-	x.popped, x.released = nil, nil
+	x.ownershipChanges = append(x.ownershipChanges, change)
+}
+
+// listOwned returns the keys of the instances of host in order.
+func (x *indexes) listOwned(host string) []trie.Key { return x.ownedKeys.listKeys(x.owned[host]) }
+
+// commit ends a transaction, whose changes then stay.
+func (x *indexes) commit() {
+	x.popped, x.ownershipChanges, x.services.changes = x.popped[:0], x.ownershipChanges[:0], x.services.changes[:0]
 }
 
 func (x *indexes) rollBack() {
 	for _, timer := range x.popped {
 		x.addTimer(timer.deadline, timer.key)
 	}
+	for _, change := range slices.Backward(x.ownershipChanges) {
+		x.changeOwnership(ownershipChange{change.host, change.instance, !change.isRemoval})
+	}
 	x.services.rollBack()
 	clear(x.authors)
 	clear(x.grants)
-	x.popped, x.released = nil, nil
-}
-
-// A timerHeap implements heap.Interface, in the order of deadline and key.
-type timerHeap []timer
-
-func (h *timerHeap) Len() int      { return len(*h) }
-func (h *timerHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-
-func (h *timerHeap) Less(i, j int) bool {
-	a, b := &(*h)[i], &(*h)[j]
-	return a.deadline < b.deadline || a.deadline == b.deadline && bytes.Compare(a.key[:], b.key[:]) < 0
-}
-
-// Push is not called: addTimer appends directly, which avoids an allocation.
-func (h *timerHeap) Push(element any) {
-	if added, isTimer := element.(timer); isTimer {
-		*h = append(*h, added)
-	}
-}
-
-// Pop returns nil, since popTimerBefore has read the element.
-func (h *timerHeap) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
+	x.commit()
 }

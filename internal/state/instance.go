@@ -228,7 +228,7 @@ func (t *transaction) endLease(target *instance) {
 		host, _ := loadHost(t.records, target.Host)
 		host.InstanceCount--
 		t.storeHost(host)
-		t.indexes.removeOwnership(target.Host)
+		t.indexes.removeOwnership(target.Host, target.key)
 		if t.rules.ExpiresHosts {
 			target.LastHost = target.Host
 		}

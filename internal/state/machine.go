@@ -123,7 +123,7 @@ func (m *Machine) runTransaction(run func(*transaction)) *Result {
 }
 
 func (m *Machine) commit(result *Result) *Result {
-	m.indexes.commit(result.View.records)
+	m.indexes.commit()
 	m.view = result.View
 	return result
 }

@@ -116,8 +116,8 @@ func (h *harness) checkInvariants() {
 	for _, value := range view.records.Subtree(kindHost.prefix()).All() {
 		record := decodeRecord[host](value)
 		requireEqual(h, "instance count of "+record.Name, record.InstanceCount, leases[record.Name])
-		if count := len(h.machine.indexes.listOwned(record.Name)); count > 2*int(leases[record.Name]) {
-			h.Fatalf("host %s has %d indexed instances, expected at most twice its %d leases", record.Name, count, leases[record.Name])
+		if count := len(h.machine.indexes.listOwned(record.Name)); count != int(leases[record.Name]) {
+			h.Fatalf("host %s has %d indexed instances, expected its %d leases", record.Name, count, leases[record.Name])
 		}
 		requireEqual(h, "revoked host holds a lease", record.Revoked && record.InstanceCount > 0, false)
 	}

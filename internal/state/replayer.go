@@ -129,7 +129,7 @@ func (r *Replayer) executeBatch(batch *SealedBatch) (*View, error) {
 	if err := batch.compareEntries(result); err != nil {
 		return nil, err
 	}
-	t.indexes.commit(&r.records)
+	t.indexes.commit()
 	return result.View, nil
 }
 

@@ -145,7 +145,7 @@ func (t *transaction) listLeases(hostName string) (leases []*instance) {
 	if t.indexes == nil {
 		return nil
 	}
-	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(t.indexes.listOwned(hostName)), compareKeys)) {
+	for _, key := range t.indexes.listOwned(hostName) {
 		if value, found := t.records.Get(key); found {
 			if target := decodeInstance(key, value); target.Host == hostName {
 				leases = append(leases, target)

@@ -35,23 +35,26 @@ func (c *endpointCounts) getTotal() (total int) {
 }
 
 type indexedService struct {
-	// counts is exact. keys includes those of the instances with an endpoint, and may have others and repeats.
 	counts endpointCounts
-	keys   []trie.Key
+	// keys are those of the instances with an endpoint.
+	keys keyList
 }
 
-type replacedCounts struct {
-	service string
-	counts  endpointCounts
+// A serviceChange sets the counts of a service. If their total changes, the instance gains or loses its endpoint.
+type serviceChange struct {
+	service  string
+	instance trie.Key
+	counts   endpointCounts
 }
 
 // A serviceIndex is the part of the indexes that describes each service with an endpoint. An alias
 // is indexed as a service whose name has schema.AliasPrefix.
 type serviceIndex struct {
 	byName        map[string]indexedService
+	keys          keyStore
 	endpointCount int
-	// replaced has the counts that the current transaction has overwritten, in order.
-	replaced []replacedCounts
+	// changes, applied in reverse, undo the current transaction.
+	changes []serviceChange
 }
 
 // addRestored indexes a record of a restored state.
@@ -61,33 +64,38 @@ func (x *serviceIndex) addRestored(key trie.Key, record *instance) {
 		for _, name := range listChangedNames(new(instance), record) {
 			x.replaceEndpoint(name, new(instance), record)
 		}
-		x.replaced = x.replaced[:0]
 	}
 }
 
 // replaceEndpoint indexes the change of one instance under name, and returns the counts of name.
 func (x *serviceIndex) replaceEndpoint(name string, previous, next *instance) (before, after endpointCounts) {
 	service := x.byName[name]
-	before = service.counts
-	service.counts.addEndpoint(name, previous, -1)
-	service.counts.addEndpoint(name, next, 1)
-	if !previous.hasEndpointUnder(name) && next.hasEndpointUnder(name) {
-		service.keys = append(service.keys, next.key)
-	}
-	x.byName[name], x.replaced = service, append(x.replaced, replacedCounts{name, before})
-	x.addToEndpointCount(name, service.counts.getTotal()-before.getTotal())
-	return before, service.counts
+	before, after = service.counts, service.counts
+	after.addEndpoint(name, previous, -1)
+	after.addEndpoint(name, next, 1)
+	x.applyChange(service, &serviceChange{name, next.key, after})
+	x.changes = append(x.changes, serviceChange{name, next.key, before})
+	return before, after
 }
 
-func (x *serviceIndex) addToEndpointCount(name string, count int) {
-	if !strings.HasPrefix(name, schema.AliasPrefix) {
-		x.endpointCount += count
+func (x *serviceIndex) applyChange(service indexedService, change *serviceChange) {
+	gain := change.counts.getTotal() - service.counts.getTotal()
+	if gain != 0 {
+		x.keys.update(&service.keys, &change.instance, gain < 0)
+	}
+	if !strings.HasPrefix(change.service, schema.AliasPrefix) {
+		x.endpointCount += gain
+	}
+	if service.counts = change.counts; service.keys.head == 0 {
+		delete(x.byName, change.service)
+	} else {
+		x.byName[change.service] = service
 	}
 }
 
 // listInstances returns the stored instances of service that have an endpoint, in key order.
 func (x *serviceIndex) listInstances(records recordSource, service string) (instances []*instance) {
-	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(x.byName[service].keys), compareKeys)) {
+	for _, key := range x.keys.listKeys(x.byName[service].keys) {
 		if value, found := records.Get(key); found {
 			instances = append(instances, decodeInstance(key, value))
 		}
@@ -95,29 +103,8 @@ func (x *serviceIndex) listInstances(records recordSource, service string) (inst
 	return slices.DeleteFunc(instances, func(record *instance) bool { return !record.hasEndpointUnder(service) })
 }
 
-// commit drops the stale keys of a service once they are half of its keys.
-func (x *serviceIndex) commit(records recordSource) {
-	for _, replaced := range x.replaced {
-		switch service := x.byName[replaced.service]; {
-		case service.counts.getTotal() == 0:
-			delete(x.byName, replaced.service)
-		case len(service.keys) > 2*service.counts.getTotal():
-			service.keys = nil
-			for _, record := range x.listInstances(records, replaced.service) {
-				service.keys = append(service.keys, record.key)
-			}
-			x.byName[replaced.service] = service
-		}
-	}
-	x.replaced = x.replaced[:0]
-}
-
 func (x *serviceIndex) rollBack() {
-	for _, replaced := range slices.Backward(x.replaced) {
-		service := x.byName[replaced.service]
-		x.addToEndpointCount(replaced.service, replaced.counts.getTotal()-service.counts.getTotal())
-		service.counts = replaced.counts
-		x.byName[replaced.service] = service
+	for _, change := range slices.Backward(x.changes) {
+		x.applyChange(x.byName[change.service], &change)
 	}
-	x.replaced = x.replaced[:0]
 }
