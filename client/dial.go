@@ -33,7 +33,7 @@ func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
 	return c.dialService(ctx, service, c.inner.GetConfig().DialContext)
 }
 
-// DialContext is Dial for http.Transport. The address is <service> or <service>.svc.<domain>, with
+// DialContext is Dial for http.Transport. The address is a service or its DNS name, with
 // or without a port. The port that the instance has registered replaces any other.
 func (c *Client) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	if !strings.HasPrefix(network, "tcp") {
@@ -46,7 +46,14 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 		return nil, err
 	}
 	name := strings.ToLower(strings.TrimSuffix(address, "."))
-	return c.Dial(ctx, strings.TrimSuffix(name, schema.ServiceDNSName(c.Chain().Genesis().Domain, "")))
+	if domain := c.Chain().Genesis().Domain; strings.HasSuffix(name, "."+domain) {
+		service := schema.SplitDNSName(domain, name).Service
+		if schema.ServiceDNSName(domain, service) != name {
+			return nil, invalid.Errorf("%q is not the DNS name of a service", name)
+		}
+		name = service
+	}
+	return c.Dial(ctx, name)
 }
 
 // OrderEndpoints returns a copy of endpoints in random order, with the client's datacenter first.
@@ -92,7 +99,7 @@ func (c *Client) lookUpNearby(ctx context.Context, service string) (nearby, fall
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 func (c *Client) dialService(ctx context.Context, service string, dial dialFunc) (net.Conn, error) {
-	if err := schema.ValidateLabel("service name", service); err != nil {
+	if err := schema.ValidateService(service); err != nil {
 		return nil, err
 	}
 	endpoints, fallback, err := c.lookUpNearby(ctx, service)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto"
+	"time"
 
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/host/renewal"
@@ -25,6 +26,8 @@ type IdentityConfig struct {
 	// Ports, sorted by name, and Aliases are those of schema.EndpointOptions. They need state version 2.
 	Ports   []schema.NamedPort
 	Aliases []string
+	// Lifetime is that of IssueRequest. A Stored credential with a longer one is renewed at once.
+	Lifetime time.Duration
 	// GenerateKey returns the key for each certificate. The default is a new P-256 key.
 	GenerateKey func() (crypto.Signer, error)
 	// Stored is a verified credential from an earlier run. It is used until its renewal is due,

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"crypto/x509"
+	"time"
 
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/host/renewal"
@@ -22,6 +23,9 @@ type IssueRequest struct {
 	Address string
 	// Options describe the endpoint further, and need state version 2. Leave Sender and IsMonitored unset.
 	Options schema.EndpointOptions
+	// Lifetime, unless 0, is NotAfter minus NotBefore, in whole seconds and at least 10. The certificate gets the
+	// cluster's or the grant's lifetime if that is shorter. It needs state version 4.
+	Lifetime time.Duration
 }
 
 // A Certificate is an issued certificate with the proof that it is in the log.
@@ -39,7 +43,7 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*Certificate,
 	return c.inner.Issue(ctx, blocking.IssueRequest(request))
 }
 
-// GenerateKey returns a leaf key of type p256, p384, rsa2048, rsa4096 or ed25519. The empty type is p256.
+// GenerateKey returns a leaf key of type p256, p384, p521, rsa2048, rsa3072, rsa4096 or ed25519. The empty type is p256.
 func GenerateKey(keyType string) (crypto.Signer, error) {
 	return blocking.GenerateKey(keyType)
 }

@@ -35,7 +35,7 @@ func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 // DialTLS connects to an instance of service, as Client.Dial does, with mutual TLS. It tries
 // another instance if the handshake fails.
 func (i *Identity) DialTLS(ctx context.Context, service string) (net.Conn, error) {
-	if err := schema.ValidateLabel("service name", service); err != nil {
+	if err := schema.ValidateService(service); err != nil {
 		return nil, err
 	}
 	// A handshake could not end its wait for the CRL with ctx.

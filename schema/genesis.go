@@ -84,7 +84,7 @@ const LatestStateVersion = 4
 type Parameters struct {
 	// StateVersion selects the rules of the state machine.
 	StateVersion uint16 `json:"state_version"`
-	// CertificateLifetime is the lifetime of every certificate and of every endpoint lease.
+	// CertificateLifetime is the lifetime of every endpoint lease, and the default and longest one of a certificate.
 	CertificateLifetime time.Duration `json:"certificate_lifetime"`
 	// MaxClockSkew bounds the difference between a batch's time and a backup's clock.
 	MaxClockSkew time.Duration `json:"max_clock_skew"`
@@ -119,8 +119,19 @@ func (p *Parameters) Wire(c *Codec) {
 	WireDuration(c, &p.ShareRefreshInterval)
 }
 
-// MaxCertificateLifetime bounds Parameters.CertificateLifetime.
-const MaxCertificateLifetime = 365 * 24 * time.Hour
+// These bound Parameters.CertificateLifetime, and every shorter lifetime.
+const (
+	MinCertificateLifetime = 10 * time.Second
+	MaxCertificateLifetime = 365 * 24 * time.Hour
+)
+
+// ValidateLifetime reports whether lifetime, which kind names, is 0 or can be that of a certificate.
+func ValidateLifetime(kind string, lifetime time.Duration) error {
+	if lifetime != 0 && (lifetime < MinCertificateLifetime || lifetime%time.Second != 0) {
+		return invalid.Errorf("%s is %v, expected whole seconds and at least %v", kind, lifetime, MinCertificateLifetime)
+	}
+	return nil
+}
 
 // Validate checks that each duration is within its range.
 func (p *Parameters) Validate() error {
@@ -131,7 +142,7 @@ func (p *Parameters) Validate() error {
 		}
 		return nil
 	}
-	if err := checkRange("certificate lifetime", p.CertificateLifetime, shortest, MaxCertificateLifetime); err != nil {
+	if err := checkRange("certificate lifetime", p.CertificateLifetime, MinCertificateLifetime, MaxCertificateLifetime); err != nil {
 		return err
 	}
 	return errors.Join(

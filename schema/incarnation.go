@@ -24,7 +24,7 @@ func codeUnlessZero[T ~int64 | ~uint64](c *Codec, value *T, marker string, codeV
 	isPresent := *value != 0
 	if c.Marker(&isPresent, marker); isPresent {
 		if codeValue(c, value); *value == 0 {
-			c.Fail(errors.New("optional ID is 0, expected it to be omitted"))
+			c.Fail(errors.New("optional field is 0, expected it to be omitted"))
 		}
 	} else if c.Decoding() {
 		*value = 0

@@ -16,13 +16,14 @@ const (
 	MaxLabelLength   = 63
 	MaxDomainLength  = 120 // leaves room for <instance>.<service>.svc. within a DNS name
 	MaxAddressLength = 255
+	MaxDNSNameLength = 253
 )
 
-// ReplicaSuffix ends the service name under which a replica is registered. It contains a dot,
-// which no service name does, so no grant can cover it.
+// ReplicaSuffix ends the service name under which a replica is registered. That namespace is
+// reserved, so no host can take such a name.
 const ReplicaSuffix = ".replica"
 
-// An InstanceName identifies one instance of a service. Both parts are labels.
+// An InstanceName identifies one instance of a service. Instance is a label, and so is Service unless it has a namespace.
 type InstanceName struct {
 	Service  string `json:"service"`
 	Instance string `json:"instance"`
@@ -32,13 +33,13 @@ func (n InstanceName) String() string { return n.Service + "/" + n.Instance }
 
 // Wire implements the canonical encoding.
 func (n *InstanceName) Wire(c *Codec) {
-	c.String(&n.Service, MaxLabelLength+len(ReplicaSuffix))
+	c.String(&n.Service, MaxServiceLength)
 	c.String(&n.Instance, MaxLabelLength)
 }
 
-// Validate reports whether both parts are labels.
+// Validate reports whether Service is a service and Instance a label.
 func (n InstanceName) Validate() error {
-	if err := ValidateLabel("service name", n.Service); err != nil {
+	if err := ValidateService(n.Service); err != nil {
 		return err
 	}
 	return ValidateLabel("instance ID", n.Instance)
@@ -60,10 +61,15 @@ func (e *Endpoint) Wire(c *Codec) {
 	c.String(&e.Datacenter, MaxLabelLength)
 }
 
-// ServiceDNSName returns <service>.svc.<domain>.
-func ServiceDNSName(domain, service string) string { return service + ".svc." + domain }
+// ServiceDNSName returns <service>.svc.<domain>, or <label>.<namespace>.ns.<domain>.
+func ServiceDNSName(domain, service string) string {
+	if HasNamespace(service) {
+		return service + "." + NamespaceZone + "." + domain
+	}
+	return service + "." + ServiceZone + "." + domain
+}
 
-// InstanceDNSName returns <instance>.<service>.svc.<domain>.
+// InstanceDNSName returns <instance>. followed by the DNS name of its service.
 func InstanceDNSName(domain string, name InstanceName) string {
 	return name.Instance + "." + ServiceDNSName(domain, name.Service)
 }
@@ -83,8 +89,17 @@ func SplitLookupName(domain, name string) InstanceName {
 // SplitDNSName is the inverse of the three functions above, and also accepts a name without its
 // suffixes. The name must be in lower case. The result is not validated, and its Instance may be empty.
 func SplitDNSName(domain, name string) InstanceName {
-	service, hasServiceSuffix := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(name, "."), "."+domain), ".svc")
-	if instance, rest, found := strings.Cut(service, "."); found && hasServiceSuffix {
+	service, serviceLabelCount := strings.TrimSuffix(strings.TrimSuffix(name, "."), "."+domain), 0
+	if rest, found := strings.CutSuffix(service, "."+ServiceZone); found {
+		service, serviceLabelCount = rest, 1
+	} else if rest, found := strings.CutSuffix(service, "."+NamespaceZone); found && strings.Contains(rest, ".") {
+		service, serviceLabelCount = rest, 2
+	}
+	if serviceLabelCount > 0 && strings.Count(service, ".") >= serviceLabelCount {
+		instance, rest, _ := strings.Cut(service, ".")
+		if strings.Count(rest, ".") >= serviceLabelCount { // The result must not be another service.
+			return InstanceName{Service: name}
+		}
 		return InstanceName{Service: rest, Instance: instance}
 	}
 	return InstanceName{Service: service}

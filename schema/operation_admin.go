@@ -17,7 +17,7 @@ type SetOperator struct {
 func (o *SetOperator) Wire(c *Codec) {
 	c.String(&o.Operator, MaxLabelLength)
 	o.Key.Wire(c)
-	wire.Strings(c, &o.Services, MaxGrantRules, MaxLabelLength+1)
+	wire.Strings(c, &o.Services, MaxGrantRules, MaxServiceLength)
 }
 
 // SetAdmins replaces the admin keys and their threshold.

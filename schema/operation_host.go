@@ -1,5 +1,7 @@
 package schema
 
+import "time"
+
 // MaxPublicKeyInfoLength bounds a leaf key's DER SubjectPublicKeyInfo. It admits RSA-8192.
 const MaxPublicKeyInfoLength = 1100
 
@@ -19,12 +21,15 @@ type Issue struct {
 	// Incarnation owns the registration. With 0, the request replaces or removes the endpoint for every process,
 	// and no heartbeats are expected. Any other value needs state version 4.
 	Incarnation IncarnationID `json:",omitempty"`
+	// Lifetime, unless 0, is NotAfter minus NotBefore, if the cluster and the grant allow that much. It needs state version 4.
+	Lifetime time.Duration `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
 func (o *Issue) Wire(c *Codec) {
 	c.Marker(&o.AcceptsTerms, "\xff") // no service name has that length
 	codeOptionalIncarnation(c, &o.Incarnation)
+	codeUnlessZero(c, &o.Lifetime, "\xfd", WireDuration)
 	codeNameAndOptions(c, &o.Name, &o.Options)
 	c.String(&o.Address, MaxAddressLength)
 	c.Bytes(&o.PublicKeyInfo, MaxPublicKeyInfoLength)

@@ -21,7 +21,7 @@ const MinAbsence = 24 * time.Hour
 
 // A Grant bounds what each host of a group may do.
 type Grant struct {
-	// Services holds service names and prefix patterns such as "billing-*" and "*".
+	// Services holds service names and patterns such as "billing-*", "*.prod" and "*".
 	Services []string `json:"services"`
 	// Networks holds the CIDR prefixes in which a host may register addresses.
 	Networks []string `json:"networks"`
@@ -33,17 +33,21 @@ type Grant struct {
 	MaxAbsence time.Duration `json:"max_absence_ns,omitempty"`
 	// Subject is part of each certificate. Servers may authorize by it, so only the admins change it.
 	Subject Subject `json:"subject,omitzero"`
+	// MaxLifetime, unless 0, caps the lifetime of certificates. It needs state version 4.
+	MaxLifetime time.Duration `json:"max_lifetime_ns,omitempty"`
 }
 
-// IsExtended reports whether the grant sets a field of state version 2.
-func (g *Grant) IsExtended() bool { return g.Subject != Subject{} || g.MaxAbsence != 0 }
+// IsExtended reports whether the grant sets a field that state version 1 lacks.
+func (g *Grant) IsExtended() bool {
+	return g.Subject != Subject{} || g.MaxAbsence != 0 || g.MaxLifetime != 0
+}
 
 func (g *Grant) needsExtendedForm() bool { return g.IsExtended() || len(g.Services) == 0 }
 
 // Wire implements the canonical encoding. An empty service list, which no valid grant has, precedes the
 // extended form, which ends with the fields of state version 2.
 func (g *Grant) Wire(c *Codec) {
-	codeServices := func(services *[]string) { wire.Strings(c, services, MaxGrantRules, MaxLabelLength+1) }
+	codeServices := func(services *[]string) { wire.Strings(c, services, MaxGrantRules, MaxServiceLength) }
 	firstList := &g.Services
 	if !c.Decoding() && g.needsExtendedForm() {
 		firstList = new([]string)
@@ -57,6 +61,7 @@ func (g *Grant) Wire(c *Codec) {
 	wire.Uint32(c, &g.MaxInstances)
 	wire.Uint32(c, &g.OperationsPerMinute)
 	if hasExtendedForm {
+		codeUnlessZero(c, &g.MaxLifetime, "\xff", WireDuration) // no duration is negative
 		WireDuration(c, &g.MaxAbsence)
 		g.Subject.Wire(c)
 		if !g.needsExtendedForm() {

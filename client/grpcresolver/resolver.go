@@ -33,7 +33,7 @@ func (builder) Scheme() string { return Scheme }
 
 func (b builder) Build(target resolver.Target, channel resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
 	service := target.Endpoint()
-	if err := schema.ValidateLabel("service name", service); err != nil {
+	if err := schema.ValidateService(service); err != nil {
 		return nil, fmt.Errorf("target %s: %w", target, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -135,6 +135,7 @@ func (i *instance) start(ctx context.Context, predecessor *instance) {
 		GenerateKey:       func() (crypto.Signer, error) { return blocking.GenerateKey(service.KeyType) },
 		Ports:             service.ListPorts(),
 		Aliases:           service.Aliases,
+		Lifetime:          service.Lifetime.Duration,
 		OnIssue:           i.acceptCredential,
 		DiscardCredential: !i.isACMEServer() && !usesTLS(service.Health),
 	}

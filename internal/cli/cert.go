@@ -29,6 +29,7 @@ func newCertCommand() *cobra.Command {
 
 func newCertIssueCommand() *cobra.Command {
 	var instance, outputDirectory, csrPath, keyType, address string
+	var lifetime time.Duration
 	command := newSessionCommand(&cobra.Command{
 		Use:   "issue SERVICE --instance ID --out DIR",
 		Short: "Issue one certificate, with its receipt",
@@ -41,7 +42,7 @@ func newCertIssueCommand() *cobra.Command {
 			"  septet cert issue billing --instance b2 --out ./b2 --csr b2.csr --address 10.1.0.7:8443",
 		Args: cobra.ExactArgs(1),
 	}, loadHostKey, func(_ context.Context, s *session, arguments []string) error {
-		var request blocking.IssueRequest
+		request := blocking.IssueRequest{Lifetime: lifetime}
 		var credential client.Credential
 		var err error
 		request.Name, err = parseInstanceName(arguments[0], instance)
@@ -89,6 +90,7 @@ func newCertIssueCommand() *cobra.Command {
 	flags.StringVar(&csrPath, "csr", "", "PKCS #10 `file`, in PEM or DER, whose key to certify")
 	flags.StringVar(&keyType, "key-type", config.KeyTypes[0], "`type` of key to generate: "+strings.Join(config.KeyTypes, ", "))
 	flags.StringVar(&address, "address", "", "also register this `IP:PORT` for the instance")
+	addDurationFlag(command, &lifetime, "lifetime", 0, "lifetime to request, if shorter than the cluster's and the grant's")
 	requireFlags(command, "out")
 	command.MarkFlagsMutuallyExclusive("csr", "key-type")
 	return command

@@ -19,6 +19,9 @@ func describeOperation(operation schema.Operation) (string, bool) {
 		if o.Grant.MaxAbsence != 0 {
 			options = ", whose enrolment ends after an absence of " + o.Grant.MaxAbsence.String()
 		}
+		if o.Grant.MaxLifetime != 0 {
+			options += ", with certificates of at most " + o.Grant.MaxLifetime.String()
+		}
 		if subject := o.Grant.Subject; subject != (schema.Subject{}) {
 			options += fmt.Sprintf(", with O=%q and OU=%q in each certificate", subject.Organization, subject.OrganizationalUnit)
 		}

@@ -6,13 +6,12 @@ import (
 	"strings"
 
 	"github.com/lomafreight/septet/internal/config"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
 var (
 	labelFilter         = regexp.MustCompile(`^[a-z0-9-]*\*?$`)
-	serviceFilter       = regexp.MustCompile(`^(@?[a-z0-9-]*|_[a-z0-9.-]*)\*?$`)
+	serviceFilter       = regexp.MustCompile(`^(@?[a-z0-9-]*|_[a-z0-9.-]*|[a-z0-9-]*\*?\.[a-z0-9-]*)\*?$`)
 	tokenFilter         = regexp.MustCompile(`^([0-9a-f]{64}|[0-9a-f]{0,64}\*)$`)
 	addressPrefixFilter = regexp.MustCompile(`^[][0-9a-f.:]*\*$`)
 )
@@ -42,9 +41,15 @@ func normalizeFilter(flag, text string) (string, error) {
 	return pattern, nil
 }
 
-// matchesPattern also lets a value be a pattern, so that a service finds the grants or scopes that cover it.
+// matchesPrefixPattern reports whether one of values is pattern, or starts with what precedes its final *.
+func matchesPrefixPattern(values []string, pattern string) bool {
+	prefix, isPrefix := strings.CutSuffix(pattern, "*")
+	return slices.ContainsFunc(values, func(value string) bool { return value == pattern || isPrefix && strings.HasPrefix(value, prefix) })
+}
+
+// matchesPattern is for services. It also lets a value be a pattern, so that a service finds the grants or scopes that cover it.
 // The scope * covers aliases and relays, which no pattern of a grant does.
 func matchesPattern(values []string, pattern string, areScopes bool) bool {
 	isCoverable := areScopes || !strings.HasPrefix(pattern, schema.AliasPrefix) && pattern != schema.RelayGrant
-	return isCoverable && state.CoversPattern(values, pattern) || slices.ContainsFunc(values, func(value string) bool { return state.CoversPattern([]string{pattern}, value) })
+	return isCoverable && schema.MatchesService(values, pattern) || slices.ContainsFunc(values, func(value string) bool { return schema.MatchesService([]string{pattern}, value) })
 }

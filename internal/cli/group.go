@@ -32,13 +32,14 @@ func newGroupSetCommand() *cobra.Command {
 		return operation, cmp.Or(errors.Join(groupErr, servicesErr, networksErr), normalizeGrant(&operation.Grant))
 	})
 	flags := command.Flags()
-	flags.StringSliceVar(&grant.Services, "service", nil, "service name or prefix `pattern` that the hosts may use (repeatable)")
+	flags.StringSliceVar(&grant.Services, "service", nil, "service, or `pattern` such as web-* or *.NAMESPACE, that the hosts may use (repeatable)")
 	flags.StringSliceVar(&grant.Networks, "network", nil, "CIDR `prefix` in which the hosts may register addresses (repeatable)")
 	flags.Uint32Var(&grant.MaxInstances, "max-instances", config.DefaultMaxInstances, "largest `number` of instances on one host")
 	flags.Uint32Var(&grant.OperationsPerMinute, "operations-per-minute", config.DefaultOperationsPerMinute, "largest `rate` and burst of one host")
 	command.Flags().StringVar(&grant.Subject.Organization, "organization", "", "`value` of O in each certificate's subject, which only the admins change")
 	command.Flags().StringVar(&grant.Subject.OrganizationalUnit, "organizational-unit", "", "`value` of OU in each certificate's subject, which only the admins change")
 	addDurationFlag(command, &grant.MaxAbsence, "max-absence", 0, "`duration` without a request, at least 1d, that ends a host's enrolment (0: unlimited)")
+	addDurationFlag(command, &grant.MaxLifetime, "max-lifetime", 0, "longest lifetime of the hosts' certificates (0: the cluster's)")
 	requireFlags(command, "service")
 	return command
 }

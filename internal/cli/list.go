@@ -57,7 +57,12 @@ func (t table[Row]) newCommand() *cobra.Command {
 		}
 		for flag, pattern := range patterns {
 			if *pattern != "" {
-				rows = slices.DeleteFunc(rows, func(row Row) bool { return !matchesPattern(t.filters[flag](&row), *pattern, t.hasScopes) })
+				rows = slices.DeleteFunc(rows, func(row Row) bool {
+					if flag == "service" {
+						return !matchesPattern(t.filters[flag](&row), *pattern, t.hasScopes)
+					}
+					return !matchesPrefixPattern(t.filters[flag](&row), *pattern)
+				})
 			}
 		}
 		return t.printPage(command, rows, config.NormalizeName(after), limit)

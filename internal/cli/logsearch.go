@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/log/audit"
 	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
 )
 
 func newLogSearchCommand() *cobra.Command {
@@ -75,7 +76,7 @@ func normalizeSearchQuery(query *audit.Query, arguments []string) error {
 	query.Instance, instanceErr = normalizeFilter("instance", query.Instance)
 	query.Host, hostErr = normalizeFilter("host", query.Host)
 	query.Operation = config.NormalizeName(query.Operation)
-	isSelected := func(name string) bool { return state.CoversPattern([]string{query.Operation}, strings.ToLower(name)) }
+	isSelected := func(name string) bool { return schema.MatchesService([]string{query.Operation}, strings.ToLower(name)) }
 	switch operations := audit.ListOperations(); {
 	case query.Operation != "" && !slices.ContainsFunc(operations, isSelected):
 		return fmt.Errorf("--operation is %q, expected one of %s, or a prefix followed by *", query.Operation, strings.Join(operations, ", "))

@@ -75,16 +75,18 @@ var nameTable = table[state.NameListing]{
 }
 
 var groupTable = table[state.GroupListing]{
-	noun: "groups", header: "GROUP\tSERVICES\tNETWORKS\tMAX INSTANCES\tOPERATIONS A MINUTE\tMAX ABSENCE\tO\tOU", example: "septet group list --service billing-api",
+	noun: "groups", header: "GROUP\tSERVICES\tNETWORKS\tMAX INSTANCES\tOPERATIONS A MINUTE\tMAX ABSENCE\tO\tOU\tMAX LIFETIME", example: "septet group list --service billing-api",
 	readRows: func(reader *state.Reader) ([]state.GroupListing, error) { return reader.ListGroups() },
 	getName:  func(g *state.GroupListing) string { return g.Name },
 	formatRow: func(g *state.GroupListing) string {
-		maxAbsence := ""
-		if g.MaxAbsence != 0 {
-			maxAbsence = formatSeconds(g.MaxAbsence)
+		formatLimit := func(limit time.Duration) string {
+			if limit == 0 {
+				return ""
+			}
+			return formatSeconds(limit)
 		}
-		return joinColumns(g.Name, strings.Join(g.Services, ","), strings.Join(g.Networks, ","), g.MaxInstances, g.OperationsPerMinute, maxAbsence,
-			g.Subject.Organization, g.Subject.OrganizationalUnit)
+		return joinColumns(g.Name, strings.Join(g.Services, ","), strings.Join(g.Networks, ","), g.MaxInstances, g.OperationsPerMinute, formatLimit(g.MaxAbsence),
+			g.Subject.Organization, g.Subject.OrganizationalUnit, formatLimit(g.MaxLifetime))
 	},
 	filters: map[string]func(*state.GroupListing) []string{
 		"name":    func(g *state.GroupListing) []string { return []string{g.Name} },

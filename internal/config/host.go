@@ -20,7 +20,7 @@ import (
 const HostEnvironmentVariable = "SEPTET_CONFIG"
 
 // KeyTypes lists the types of leaf key that Septet generates. The first is the default.
-var KeyTypes = []string{"p256", "p384", "rsa2048", "rsa4096", "ed25519"}
+var KeyTypes = []string{"p256", "p384", "p521", "rsa2048", "rsa3072", "rsa4096", "ed25519"}
 
 // The names of the files that the agent writes only on request.
 const (
@@ -87,6 +87,8 @@ type Service struct {
 	// Aliases holds the labels of further names below the domain.
 	Aliases []string `toml:"aliases,omitempty"`
 	KeyType string   `toml:"key_type,omitempty"`
+	// Lifetime, unless 0, is requested for each certificate.
+	Lifetime Duration `toml:"lifetime,omitempty"`
 	// Files is nil if the instance's credentials are not written to disk.
 	Files *Files `toml:"files,omitempty"`
 	// Health is nil if the endpoint is registered unconditionally.
@@ -215,7 +217,10 @@ func (s *Service) InstanceName() schema.InstanceName {
 }
 
 func (s *Service) validateFields(file *document, key string) {
-	file.checkLabel(key+".name", "service name", &s.Name)
+	if s.Name = NormalizeName(s.Name); file.require(key+".name", s.Name != "") {
+		file.recordError(key+".name", schema.ValidateService(s.Name))
+	}
+	file.recordError(key+".lifetime", schema.ValidateLifetime("lifetime", s.Lifetime.Duration))
 	file.checkLabel(key+".instance", "instance ID", &s.Instance)
 	if s.Address != "" {
 		var err error

@@ -33,6 +33,7 @@ type policyFile struct {
 		MaxInstances        *uint32  `toml:"max_instances"`
 		OperationsPerMinute *uint32  `toml:"operations_per_minute"`
 		MaxAbsence          Duration `toml:"max_absence"`
+		MaxLifetime         Duration `toml:"max_lifetime"`
 		Organization        string   `toml:"organization"`
 		OrganizationalUnit  string   `toml:"organizational_unit"`
 		Absent              bool     `toml:"absent"`
@@ -78,6 +79,7 @@ func LoadPolicy(path string) ([]schema.Operation, error) {
 			MaxInstances:        *cmp.Or(group.MaxInstances, new(uint32(DefaultMaxInstances))),
 			OperationsPerMinute: *cmp.Or(group.OperationsPerMinute, new(uint32(DefaultOperationsPerMinute))),
 			MaxAbsence:          group.MaxAbsence.Duration,
+			MaxLifetime:         group.MaxLifetime.Duration,
 			Subject:             schema.Subject{Organization: group.Organization, OrganizationalUnit: group.OrganizationalUnit},
 		}
 		grant.Services, err = NormalizeServicePatterns(group.Services)
@@ -113,16 +115,12 @@ func NormalizeServicePatterns(patterns []string) ([]string, error) {
 	var normalized []string
 	for _, pattern := range patterns {
 		pattern = NormalizeName(pattern)
-		example := pattern
-		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
-			example = prefix + "a"
-		}
 		alias, isAlias := strings.CutPrefix(pattern, schema.AliasPrefix)
 		if err := schema.ValidateAlias(alias); isAlias && err != nil {
 			return nil, err
 		}
-		if !isAlias && pattern != schema.RelayGrant && schema.ValidateLabel("service name", example) != nil {
-			return nil, fmt.Errorf("service pattern %q is neither a DNS label nor a prefix followed by \"*\"", pattern)
+		if err := schema.ValidateServicePattern(pattern); !isAlias && pattern != schema.RelayGrant && err != nil {
+			return nil, err
 		}
 		normalized = append(normalized, pattern)
 	}

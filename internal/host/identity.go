@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/reconcile"
@@ -14,10 +15,11 @@ import (
 // An Identity keeps one instance's certificate renewed, and its endpoint registered while the process runs.
 type Identity struct {
 	*renewal.Identity
-	host    *Host
-	name    schema.InstanceName
-	ports   []schema.NamedPort
-	aliases []string
+	host     *Host
+	name     schema.InstanceName
+	ports    []schema.NamedPort
+	aliases  []string
+	lifetime time.Duration
 	// endpoint is the latest one that was set. Until isManaged is set, the endpoint is left alone.
 	endpoint            *reconcile.Endpoint
 	isManaged, isClosed bool
@@ -26,7 +28,7 @@ type Identity struct {
 
 // NewIdentity starts an Identity without an endpoint. It sets config.Issue.
 func (h *Host) NewIdentity(config renewal.IdentityConfig, ports []schema.NamedPort) *Identity {
-	i := &Identity{host: h, name: config.Name, ports: ports, aliases: config.Aliases}
+	i := &Identity{host: h, name: config.Name, ports: ports, aliases: config.Aliases, lifetime: config.Lifetime}
 	config.Issue = i.issueCertificate
 	i.Identity = h.Renewals.Add(config)
 	h.Endpoints.Hold(i.name, i)
@@ -34,7 +36,7 @@ func (h *Host) NewIdentity(config renewal.IdentityConfig, ports []schema.NamedPo
 }
 
 func (i *Identity) issueCertificate(scope *sched.Scope, publicKeyInfo []byte, done func(*renewal.Certificate, error)) {
-	issue := &schema.Issue{Name: i.name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true}
+	issue := &schema.Issue{Name: i.name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true, Lifetime: i.lifetime}
 	if len(i.aliases) > 0 {
 		issue.Options = &schema.EndpointOptions{Aliases: i.aliases}
 	}

@@ -45,8 +45,10 @@ func (q Query) matchesLeaf(leaf *nametrie.Leaf) bool {
 func (q Query) validateService() error {
 	alias, isAlias := strings.CutPrefix(q.Service, schema.AliasPrefix)
 	switch {
+	case !isAlias && strings.HasSuffix(q.Service, schema.ReplicaSuffix):
+		return schema.ValidateLabel("member name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
 	case !isAlias:
-		return schema.ValidateLabel("service name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
+		return schema.ValidateService(q.Service)
 	case q.Instance != "" || q.getSection().Kind != nametrie.Members:
 		return invalid.Errorf("a query of an alias cannot select an instance, a port, a datacenter or withdrawn endpoints")
 	default:

@@ -23,7 +23,7 @@ type pendingCertificate struct {
 
 // appendCertificate reserves the entry for an Issue, unless a replay has derived it ahead of time.
 func (t *transaction) appendCertificate(request *VerifiedRequest, outcome *Outcome) {
-	issuance := t.makeIssuance()
+	issuance := t.issuance
 	if l := request.logged; l != nil && l.index == outcome.Index && l.entry.NotBefore == issuance.NotBefore && l.entry.NotAfter == issuance.NotAfter && l.entry.Terms == t.terms {
 		t.entries = append(t.entries, l.encoded)
 		return

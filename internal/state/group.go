@@ -159,7 +159,7 @@ func (g *parsedGrant) checkService(service string) *schema.Refusal {
 	switch {
 	case g.Deleted:
 		return schema.Refuse(schema.Unauthorized, "group %s has been deleted", g.name)
-	case !CoversPattern(g.Services, service):
+	case !schema.MatchesService(g.Services, service):
 		return schema.Refuse(schema.Unauthorized, "group %s is not granted service %s, only %v", g.name, service, g.Services)
 	default:
 		return nil

@@ -32,6 +32,8 @@ type hostIncarnations struct {
 	Openings rateBucket
 	// HasOpened is set by the first incarnation.
 	HasOpened bool
+	// ChargedCertificates is sorted by End.
+	ChargedCertificates immutableList[expiryCount]
 }
 
 func wireHostIncarnations(c *wire.Codec, h *hostIncarnations) {
@@ -39,6 +41,7 @@ func wireHostIncarnations(c *wire.Codec, h *hostIncarnations) {
 	wire.Int64(c, &h.MarkIndex)
 	h.Openings.Wire(c)
 	c.Bool(&h.HasOpened)
+	wireImmutableList(c, &h.ChargedCertificates, maxExpiryCounts)
 }
 
 func (h *hostIncarnations) isDown() bool { return h.LiveCount == 0 && h.MarkIndex != 0 }

@@ -432,7 +432,7 @@ func TestHostAtTheLimitOfProcessesIsRefusedUntilOneIsMarked(t *testing.T) {
 
 func TestHostKeepsABoundedNumberOfRegistrations(t *testing.T) {
 	t.Parallel()
-	const processCount, instanceCount = 20, minSurplus / (20 - unchargedCertificates)
+	const processCount, instanceCount = 20, minAllowance / (20 - unchargedCertificates)
 	h, grant := newServingHarness(t), makeGrant("web-*")
 	grant.MaxInstances = instanceCount
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -117,7 +118,7 @@ type certificatePage struct {
 
 func (p *certificatePage) Wire(c *wire.Codec) {
 	wire.List(c, &p.Certificates, certificatesPerPage)
-	wire.Extension(c, &p.Service, func(c *wire.Codec, service *string) { c.String(service, schema.MaxLabelLength) })
+	wire.Extension(c, &p.Service, func(c *wire.Codec, service *string) { c.String(service, schema.MaxServiceLength) })
 }
 
 func (p *certificatePage) getDeadline() (deadline time.Duration) {
@@ -128,7 +129,7 @@ func (p *certificatePage) getDeadline() (deadline time.Duration) {
 }
 
 func makeInstanceKey(name schema.InstanceName) trie.Key {
-	var buffer [2*schema.MaxLabelLength + 1]byte
+	var buffer [schema.MaxServiceLength + 1 + schema.MaxLabelLength]byte
 	return kindInstance.hashKey(append(append(append(buffer[:0], name.Service...), '/'), name.Instance...))
 }
 
@@ -188,10 +189,20 @@ func (t *transaction) addCertificate(target *instance, certificate issuedCertifi
 		if !t.rules.BoundsCertificatesPerHost {
 			movedCount = certificatesPerPage
 		}
+		if t.rules.HasShorterLifetimes { // Those that expire last must stay, and those of a released lease need not.
+			slices.SortStableFunc(target.Certificates, target.compareExpiries)
+		}
 		t.storeCertificatePage(target.key, &certificatePage{Certificates: target.Certificates[:movedCount]})
 		target.Certificates = target.Certificates[movedCount:]
 	}
 	target.Certificates = append(target.Certificates, certificate)
+}
+
+func (i *instance) compareExpiries(a, b issuedCertificate) int {
+	if i.belongsToLease(a) != i.belongsToLease(b) {
+		return cmp.Compare(a.Index, b.Index)
+	}
+	return cmp.Compare(a.EndAge, b.EndAge)
 }
 
 // storeCertificatePage adds a page to the instance or host with ownerKey.
@@ -215,7 +226,7 @@ func (t *transaction) listPagedCertificates(ownerKey trie.Key) (certificates []i
 	return certificates
 }
 
-// listCertificates returns the certificates of target that may be valid, oldest first.
+// listCertificates returns the certificates of target that may be valid.
 func (t *transaction) listCertificates(target *instance) []issuedCertificate {
 	return append(t.listPagedCertificates(target.key), target.Certificates...)
 }

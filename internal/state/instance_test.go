@@ -121,7 +121,7 @@ func TestHostRequestsAreBoundedByGrant(t *testing.T) {
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t)
-	h.refuse(schema.Malformed, "not a DNS label", h.sign("h1", &schema.Register{Name: schema.InstanceName{Service: "r1.replica", Instance: "r1"}, Address: "10.0.0.1:80"}))
+	h.refuse(schema.Malformed, "is reserved", h.sign("h1", &schema.Register{Name: schema.InstanceName{Service: "r1.replica", Instance: "r1"}, Address: "10.0.0.1:80"}))
 	h.refuse(schema.Malformed, "not IP:port", h.sign("h1", makeIssue("a", "host:80")))
 	h.refuse(schema.Malformed, "SubjectPublicKeyInfo", h.sign("h1", &schema.Issue{Name: makeName("a")}))
 	h.refuse(schema.Malformed, "prime order", h.sign("h1", &schema.RotateHostKey{}))

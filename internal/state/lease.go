@@ -22,6 +22,8 @@ type leaseRequest struct {
 	standbys standbyList
 	// moveMark is 0, unless the request takes target from a host that the entry at that index has marked down.
 	moveMark int64
+	// lifetime is that of the certificate of an Issue.
+	lifetime time.Duration
 }
 
 func (r *leaseRequest) isMove() bool { return r.moveMark != 0 }
@@ -42,7 +44,10 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, id s
 	if refusal != nil {
 		return nil, refusal
 	}
-	r := &leaseRequest{request, target, host, grant, incarnation, address, options, t.chooseStandbys(target, host, address, options), t.findMoveMark(target, host)}
+	r := &leaseRequest{request, target, host, grant, incarnation, address, options, t.chooseStandbys(target, host, address, options), t.findMoveMark(target, host), 0}
+	if issue, isIssue := request.Operation.(*schema.Issue); isIssue {
+		r.lifetime = t.chooseLifetime(r, issue)
+	}
 	if refusal := cmp.Or(t.checkLease(r), t.chargeHost(host, grant)); refusal != nil {
 		return nil, refusal
 	}
@@ -71,7 +76,7 @@ func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 		target = new(*target)
 		target.Host, target.Certificates, target.Registrations = "", nil, immutableList[registrationLease]{}
 	}
-	refusal := cmp.Or(checkNoApprovals(r.VerifiedRequest), grant.checkName(host, target.Name), grant.checkAddress(r.address), grant.checkAliases(r.options),
+	refusal := cmp.Or(checkNoApprovals(r.VerifiedRequest), grant.checkName(host, target.Name), t.checkNameLength(target.Name), grant.checkAddress(r.address), grant.checkAliases(r.options),
 		t.checkInstance(r.VerifiedRequest, target, host, r.isMove() || t.changesEndpoint(r)), host.checkSenderLimit(target, r.options, r.standbys))
 	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
 		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
@@ -80,8 +85,10 @@ func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 	if isIssue {
 		refusal = cmp.Or(refusal, t.checkTerms(issue, host))
 	}
-	if isIssue && t.exceedsUnchargedCertificates(target) || r.incarnation != nil && exceedsUnchargedRegistrations(target, r.incarnation) {
-		refusal = cmp.Or(refusal, t.takeSurplusToken(host, grant, target))
+	if r.incarnation != nil && exceedsUnchargedRegistrations(target, r.incarnation) {
+		refusal = cmp.Or(refusal, t.chargeAllowance(host, grant, target, t.seal.Age+t.cluster.Parameters.CertificateLifetime))
+	} else if isIssue && t.exceedsUnchargedCertificates(target) {
+		refusal = cmp.Or(refusal, t.chargeAllowance(host, grant, target, t.seal.Age+r.lifetime))
 	}
 	return cmp.Or(refusal, moveRefusal)
 }
@@ -100,7 +107,8 @@ func (t *transaction) extendLease(r *leaseRequest) {
 	extendAge(&target.LeaseEnd, endAge)
 	if issue, isIssue := r.Operation.(*schema.Issue); isIssue {
 		t.chooseTerms(issue, host, r.grant)
-		t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.makeIssuance().NotAfter, endAge})
+		t.issuance = t.makeShorterIssuance(r.lifetime)
+		t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.issuance.NotAfter, t.seal.Age + r.lifetime})
 	}
 	t.updateLeasedEndpoint(r, endAge)
 	t.recordInstanceRequest(r.VerifiedRequest, target)

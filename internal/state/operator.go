@@ -14,7 +14,7 @@ type operator struct {
 
 func (o *operator) Wire(c *wire.Codec) {
 	o.Key.Wire(c)
-	wire.Strings(c, (*[]string)(&o.Scope), schema.MaxGrantRules, schema.MaxLabelLength+1)
+	wire.Strings(c, (*[]string)(&o.Scope), schema.MaxGrantRules, schema.MaxServiceLength)
 	wire.Uint64(c, &o.Sequence)
 }
 
@@ -23,7 +23,7 @@ type scope []string
 
 func (s scope) checkPatterns(patterns ...string) *schema.Refusal {
 	for _, pattern := range patterns {
-		if !CoversPattern(s, pattern) {
+		if !schema.MatchesService(s, pattern) {
 			return schema.Refuse(schema.Unauthorized, "service %s is outside the operator's scope %v", pattern, []string(s))
 		}
 	}

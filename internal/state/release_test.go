@@ -61,22 +61,23 @@ func TestReleasedCertificatesStayRevocable(t *testing.T) {
 
 func TestReleasesDoNotLiftTheBoundOnCertificates(t *testing.T) {
 	t.Parallel()
-	h, grant := newServingHarness(t), makeGrant("web-*")
-	grant.MaxInstances = minSurplus / surplusPerInstance
-	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
-	for round := range surplusPerInstance {
-		var issues, releases []*schema.Request
-		for index := range grant.MaxInstances {
-			issues = append(issues, h.sign("h1", makeIssue(fmt.Sprint("i", round, "-", index), "")))
+	const instanceCount = minAllowance / allowancePerInstance
+	for version, allowance := range map[uint16]int{3: minAllowance / 2, 4: minAllowance} {
+		h := newSmallGrantHarness(t, instanceCount, func(p *schema.Parameters) { p.StateVersion = version })
+		for round := range allowance / instanceCount {
+			var issues, releases []*schema.Request
+			for index := range instanceCount {
+				issues = append(issues, h.sign("h1", makeIssue(fmt.Sprint("i", round, "-", index), "")))
+			}
+			h.accept(issues...)
+			for index := range instanceCount {
+				releases = append(releases, h.sign("h1", makeRelease(fmt.Sprint("i", round, "-", index))))
+			}
+			h.accept(releases...)
 		}
-		h.accept(issues...)
-		for index := range grant.MaxInstances {
-			releases = append(releases, h.sign("h1", makeRelease(fmt.Sprint("i", round, "-", index))))
-		}
-		h.accept(releases...)
+		h.accept(h.sign("h1", makeIssue("last", "")))
+		h.refuse(schema.QuotaExceeded, fmt.Sprintf("the %d further ones", allowance), h.sign("h1", makeRelease("last")))
 	}
-	h.accept(h.sign("h1", makeIssue("last", "")))
-	h.refuse(schema.QuotaExceeded, "exceeds the 1024", h.sign("h1", makeRelease("last")))
 }
 
 func TestOperatorRemovesAnInstanceWithoutBlockingIt(t *testing.T) {

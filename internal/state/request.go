@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func (t *transaction) isAdminRequest(request *VerifiedRequest) bool {
 }
 
 func (t *transaction) planOperation(request *VerifiedRequest, target *instance) (effect, *schema.Refusal) {
-	if refusal := t.checkIncarnationRules(request); refusal != nil {
+	if refusal := cmp.Or(t.checkIncarnationRules(request), t.checkWorkloadRules(request)); refusal != nil {
 		return nil, refusal
 	}
 	switch o := request.Operation.(type) {

@@ -93,6 +93,11 @@ type Rules struct {
 
 	// A registration belongs to an incarnation, no endpoint gains a sender, and the instance of a host that is down can move.
 	HasIncarnations bool `since:"4"`
+	// A service may have a namespace, and a leaf key may be on P-521.
+	HasNamespaces bool `since:"4"`
+	CertifiesP521 bool `since:"4"`
+	// A request, a grant or a host's many releases may shorten a certificate, which counts toward the allowance only until it expires.
+	HasShorterLifetimes bool `since:"4"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

@@ -40,6 +40,8 @@ type transaction struct {
 	publication        *Publication
 	// terms are those of the next certificate entry. The effect of its request sets them.
 	terms schema.CertificateTerms
+	// issuance is the validity period of that certificate.
+	issuance schema.Issuance
 	// rewrittenLeafCount counts the leaves that changes of a layout have rewritten in the current request.
 	rewrittenLeafCount int
 	// markCount counts the incarnations that the batch has marked down, and updatedEndpointCount the queued endpoints that it has visited.
@@ -180,9 +182,13 @@ func (t *transaction) storeEndpoint(endpoint *schema.Endpoint) {
 // makeIssuance returns the validity period of a certificate or CRL of this batch. It starts one
 // skew bound early, so that it is valid at once on every clock that could accept the batch.
 func (t *transaction) makeIssuance() schema.Issuance {
-	parameters := &t.cluster.Parameters
-	notBefore := truncateToSecond(t.seal.Time - toMilliseconds(parameters.MaxClockSkew))
-	return schema.Issuance{NotBefore: notBefore, NotAfter: truncateToSecond(notBefore + toMilliseconds(parameters.CertificateLifetime))}
+	return t.makeShorterIssuance(t.cluster.Parameters.CertificateLifetime)
+}
+
+// makeShorterIssuance starts at most a fifth of lifetime early. With CertificateLifetime, that is the whole skew bound.
+func (t *transaction) makeShorterIssuance(lifetime time.Duration) schema.Issuance {
+	notBefore := truncateToSecond(t.seal.Time - toMilliseconds(min(t.cluster.Parameters.MaxClockSkew, lifetime/5)))
+	return schema.Issuance{NotBefore: notBefore, NotAfter: truncateToSecond(notBefore + toMilliseconds(lifetime))}
 }
 
 // hashTBS hashes the result of a pki encoder, which cannot fail on the times and indexes of a batch.

@@ -24,6 +24,9 @@ const MaxTokenLifetime = 10 * 365 * 24 * time.Hour
 func validateOperation(operation schema.Operation) error {
 	switch o := operation.(type) {
 	case *schema.Issue:
+		if err := schema.ValidateLifetime("lifetime", o.Lifetime); err != nil {
+			return err
+		}
 		if o.Address == "" {
 			return cmp.Or(o.Name.Validate(), o.Options.Validate(""))
 		}
@@ -158,6 +161,9 @@ func ValidateGrant(grant *schema.Grant) error {
 	if grant.MaxAbsence != 0 && (grant.MaxAbsence < schema.MinAbsence || grant.MaxAbsence > maxAbsenceLimit) {
 		return fmt.Errorf("max_absence is %v, expected 0 or %v to %v", grant.MaxAbsence, schema.MinAbsence, maxAbsenceLimit)
 	}
+	if err := schema.ValidateLifetime("max_lifetime", grant.MaxLifetime); err != nil {
+		return err
+	}
 	for _, value := range []string{grant.Subject.Organization, grant.Subject.OrganizationalUnit} {
 		if len(value) > schema.MaxSubjectLength || !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl) {
 			return fmt.Errorf("subject attribute %q is invalid, expected at most %d bytes of UTF-8 without control characters", value, schema.MaxSubjectLength)
@@ -173,34 +179,14 @@ func ValidateGrant(grant *schema.Grant) error {
 	return ValidatePatterns(slices.DeleteFunc(slices.Clone(grant.Services), func(service string) bool { return service == schema.RelayGrant }))
 }
 
-// ValidatePatterns returns an error unless each pattern is a service name, a prefix with "*" or an alias.
-func ValidatePatterns(patterns []string) error {
+// ValidatePatterns returns an error unless each pattern is a service pattern or an alias.
+func ValidatePatterns(patterns []string) (err error) {
 	for _, pattern := range patterns {
 		if alias, isAlias := strings.CutPrefix(pattern, schema.AliasPrefix); isAlias {
-			if err := schema.ValidateAlias(alias); err != nil {
-				return err
-			}
-			continue
-		}
-		example := pattern
-		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
-			example = prefix + "a"
-		}
-		if schema.ValidateLabel("service name", example) != nil {
-			return fmt.Errorf("service pattern %q is invalid, expected a DNS label or a prefix of one followed by *", pattern)
+			err = cmp.Or(err, schema.ValidateAlias(alias))
+		} else {
+			err = cmp.Or(err, schema.ValidateServicePattern(pattern))
 		}
 	}
-	return nil
-}
-
-// CoversPattern reports whether one of patterns matches every service that other matches. A
-// service name is the pattern that matches only itself.
-func CoversPattern(patterns []string, other string) bool {
-	for _, pattern := range patterns {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		if pattern == other || isPrefix && strings.HasPrefix(other, prefix) {
-			return true
-		}
-	}
-	return false
+	return err
 }

@@ -420,12 +420,15 @@ def split_der_sequence(der: bytes) -> list[bytes]:
 
 def skip_issue(reader: Reader) -> None:
     reader.read_marker(b"\xff")
+    for marker in (b"\xfe", b"\xfd"):  # incarnation and lifetime
+        if reader.read_marker(marker):
+            reader.read_fixed(8)
     if reader.read_marker(b"\x01\x2b\x00"):  # EndpointOptions
         reader.read_fixed(2)
         reader.read_list(8, lambda port: (port.read_bytes(63), port.read_fixed(2)))
         reader.read_list(8, lambda alias: alias.read_bytes(63))
         reader.read_fixed(1)
-    for maximum in (71, 63, 255, 1100):
+    for maximum in (127, 63, 255, 1100):
         reader.read_bytes(maximum)
 
 

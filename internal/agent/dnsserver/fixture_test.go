@@ -26,6 +26,7 @@ func makeTestEndpoints() []schema.Endpoint {
 			makeEndpoint("dual", "a", "10.1.0.1:80", "dc1"),
 			makeEndpoint("dual", "b", "10.1.0.1:81", "dc2"),
 			makeEndpoint("dual", "c", "[fd00::1]:82", "dc2"),
+			makeEndpoint("web.prod", "i0", "10.3.0.1:8443", "dc1"),
 			makeEndpoint("r1.replica", "r1", "10.2.0.1:7000", "dc1"),
 			makeEndpoint("r2.replica", "r2", "host.example.net:7000", "dc2"),
 		})

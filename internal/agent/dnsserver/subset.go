@@ -8,7 +8,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -47,7 +46,7 @@ func (b *responseBuilder) lookUpEndpoints(lookup names.LookupFunc, query names.Q
 	if err != nil {
 		return nil, err
 	}
-	isLocalOnly := state.CoversPattern(b.config.LocalServices, query.Service)
+	isLocalOnly := schema.MatchesService(b.config.LocalServices, query.Service)
 	filterEndpoints := func(endpoints []schema.Endpoint) []schema.Endpoint {
 		if !isLocalOnly || !slices.ContainsFunc(endpoints, b.isLocal) {
 			return endpoints

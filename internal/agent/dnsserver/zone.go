@@ -15,7 +15,7 @@ import (
 
 // Labels with a fixed meaning.
 const (
-	serviceLabel  = "svc"
+	serviceLabel  = schema.ServiceZone
 	replicaLabel  = "replica"
 	staleLabel    = "stale"
 	protocolLabel = "_tcp"
@@ -24,13 +24,13 @@ const (
 // nameServer is the zone's only name server: each host asks its own agent.
 const nameServer = "localhost."
 
-// A nameKind classifies a name in the zone by its form alone.
+// A nameKind classifies a name in the zone by its form alone. The names below <namespace>.ns have the forms of those below svc.
 type nameKind uint8
 
 const (
 	kindImpossible     nameKind = iota
 	kindApex                    // <domain>
-	kindNonTerminal             // svc, _tcp.svc, replica and stale
+	kindNonTerminal             // svc, _tcp.svc, <namespace>.ns, replica and stale
 	kindPortParent              // _tcp.<service>.svc, which exists while its service does
 	kindEndpoints               // <service>.svc, <instance>.<service>.svc, <member>.replica and <alias>
 	kindServiceRecords          // _<service>._tcp.svc and _<port>._tcp.<service>.svc, which have only SRV records
@@ -48,6 +48,12 @@ func classifyName(labels []string, staleZone bool) (kind nameKind, query names.Q
 		return kindNonTerminal, query
 	}
 	labels, parent := labels[:len(labels)-1], labels[len(labels)-1]
+	var namespace string
+	if parent == schema.NamespaceZone && len(labels) > 0 {
+		if labels, parent, namespace = labels[:len(labels)-1], serviceLabel, labels[len(labels)-1]; schema.ValidateNamespace(namespace) != nil {
+			return kindImpossible, query
+		}
+	}
 	kind = kindEndpoints
 	switch {
 	case len(labels) == 0 && parent != serviceLabel && parent != replicaLabel:
@@ -71,8 +77,10 @@ func classifyName(labels []string, staleZone bool) (kind nameKind, query names.Q
 	default:
 		query.Service, query.Instance = labels[1], labels[0]
 	}
-	// Validate also accepts aliases and reserved services.
-	if query.Validate() != nil || parent == serviceLabel && schema.ValidateLabel("service name", query.Service) != nil {
+	if parent == serviceLabel && schema.ValidateLabel("service name", query.Service) != nil { // Validate also accepts aliases and reserved services.
+		return kindImpossible, query
+	}
+	if query.Service = schema.JoinService(query.Service, namespace); query.Validate() != nil {
 		return kindImpossible, query
 	}
 	return kind, query
@@ -130,8 +138,8 @@ func (b *responseBuilder) answerName(lookup names.LookupFunc, kind nameKind, que
 			endpoints, err = b.lookUpEndpoints(lookup, query)
 		}
 	}
-	if err == nil {
-		b.answerEndpoints(kind, b.listTargets(endpoints, query), exists)
+	if err == nil { // The name of that alias also has the namespaces below it.
+		b.answerEndpoints(kind, b.listTargets(endpoints, query), exists || query.Service == schema.AliasPrefix+schema.NamespaceZone)
 	}
 	return err
 }

@@ -17,7 +17,7 @@ const maxCommonNameLength = 64
 
 // HasBareCommonName reports whether the common name of a service's certificates is only the service name.
 func (p *Profile) HasBareCommonName(service string) bool {
-	oid, value := p.chooseSubject(service+p.serviceSuffix, service)
+	oid, value := p.chooseSubject(schema.ServiceDNSName(p.domain, service), service)
 	return oid == oidCommonName && value == service
 }
 
@@ -27,7 +27,7 @@ func (p *Profile) chooseSubject(dnsName, service string) (oid, value string) {
 	switch {
 	case len(dnsName) <= maxCommonNameLength:
 		return oidCommonName, dnsName
-	case p.isVersion1:
+	case p.isVersion1 && len(service) <= maxCommonNameLength:
 		return oidCommonName, service
 	default:
 		return oidUnitName, service
@@ -38,9 +38,11 @@ func (p *Profile) chooseSubject(dnsName, service string) (oid, value string) {
 type template struct {
 	// subject is empty for the root, whose subject is the issuer.
 	subjectOID, subject string
-	granted             schema.Subject
-	publicKeyInfo       []byte
-	keyUsage            string
+	// namespace, unless empty, is a unit name before subject.
+	namespace     string
+	granted       schema.Subject
+	publicKeyInfo []byte
+	keyUsage      string
 	// extensions holds the DER of those between the key usage and the alternative names.
 	extensions string
 	// altNames ends with zero elements if there are fewer.
@@ -62,6 +64,11 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 		joined := name.Instance + "." + name.Service + p.serviceSuffix + p.spiffePrefix + name.Service
 		dnsLength := len(joined) - len(p.spiffePrefix) - len(name.Service)
 		serviceName, instanceName := joined[len(name.Instance)+1:dnsLength], joined[:dnsLength]
+		spiffeID := joined[dnsLength:]
+		if schema.HasNamespace(name.Service) {
+			instanceName, spiffeID = schema.InstanceDNSName(p.domain, *name), FormatSPIFFEID(p.domain, name.Service)
+			serviceName = instanceName[len(name.Instance)+1:]
+		}
 		t.publicKeyInfo = operation.PublicKeyInfo
 		if isRSA(t.publicKeyInfo) {
 			t.keyUsage = usageSignAndEncipher
@@ -75,8 +82,11 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 			t.altNames[aliasIndex+offset] = generalName{tagDNSName, schema.AliasDNSName(p.domain, alias)}
 		}
 		t.altNames[serviceIndex], t.altNames[serviceIndex+1] = generalName{tagDNSName, serviceName}, generalName{tagDNSName, instanceName}
-		t.altNames[2+len(options.Aliases)] = generalName{tagURI, joined[dnsLength:]}
-		t.subjectOID, t.subject = p.chooseSubject(t.altNames[0].value, name.Service)
+		t.altNames[2+len(options.Aliases)] = generalName{tagURI, spiffeID}
+		if t.subjectOID, t.subject = p.chooseSubject(t.altNames[0].value, name.Service); len(t.subject) > maxCommonNameLength {
+			label, namespace := schema.SplitService(t.subject) // A unit name has the same limit. No label ends with a dot.
+			t.namespace, t.subject = namespace, label+"."
+		}
 	case *schema.RenewTransport:
 		t.subjectOID, t.subject, t.publicKeyInfo = oidCommonName, replicaCommonName, EncodePublicKeyInfo(operation.TransportKey)
 		t.altNames[0] = generalName{tagDNSName, schema.ReplicaDNSName(p.domain, operation.Member)}
@@ -112,7 +122,7 @@ func (p *Profile) encodeTBS(index int64, issuance *schema.Issuance, t *template)
 		if t.subject == "" {
 			b.addRaw(p.issuer)
 		} else {
-			b.addName(attribute{oidOrganizationName, t.granted.Organization}, attribute{oidUnitName, t.granted.OrganizationalUnit}, attribute{t.subjectOID, t.subject})
+			b.addName(attribute{oidOrganizationName, t.granted.Organization}, attribute{oidUnitName, t.granted.OrganizationalUnit}, attribute{oidUnitName, t.namespace}, attribute{t.subjectOID, t.subject})
 		}
 		b.output = append(b.output, t.publicKeyInfo...)
 		b.addElement(tagExtensions, func() {

@@ -25,6 +25,7 @@ const (
 const (
 	algorithmP256 = "\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07"
 	algorithmP384 = "\x30\x10\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x05\x2b\x81\x04\x00\x22"
+	algorithmP521 = "\x30\x10\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x05\x2b\x81\x04\x00\x23"
 	algorithmRSA  = "\x30\x0d\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00"
 )
 
@@ -34,7 +35,7 @@ func EncodePublicKeyInfo(key schema.PublicKey) []byte {
 }
 
 // CheckPublicKeyInfo returns an error unless der is the canonical SubjectPublicKeyInfo of an
-// uncompressed P-256 or P-384 point, an Ed25519 point of prime order, or an RSA key of 2048 to
+// uncompressed P-256, P-384 or P-521 point, an Ed25519 point of prime order, or an RSA key of 2048 to
 // 8192 bits.
 func CheckPublicKeyInfo(der []byte) error {
 	algorithm, key, ok := splitPublicKeyInfo(der)
@@ -46,6 +47,8 @@ func CheckPublicKeyInfo(der []byte) error {
 		return checkPoint(ecdh.P256(), key)
 	case algorithmP384:
 		return checkPoint(ecdh.P384(), key)
+	case algorithmP521:
+		return checkPoint(ecdh.P521(), key)
 	case algorithmRSA:
 		return checkRSA(key)
 	case algorithmEd25519:
@@ -54,7 +57,7 @@ func CheckPublicKeyInfo(der []byte) error {
 		}
 		return schema.PublicKey(key).Validate()
 	default:
-		return errors.New("public key algorithm is not supported, expected P-256, P-384, RSA or Ed25519")
+		return errors.New("public key algorithm is not supported, expected P-256, P-384, P-521, RSA or Ed25519")
 	}
 }
 
@@ -63,6 +66,12 @@ func splitPublicKeyInfo(input cryptobyte.String) (algorithm cryptobyte.String, k
 	ok = input.ReadASN1(&body, asn1.SEQUENCE) && input.Empty() &&
 		body.ReadASN1Element(&algorithm, asn1.SEQUENCE) && body.ReadASN1BitStringAsBytes(&key) && body.Empty()
 	return algorithm, key, ok
+}
+
+// IsP521 reports whether publicKeyInfo names the curve P-521.
+func IsP521(publicKeyInfo []byte) bool {
+	algorithm, _, ok := splitPublicKeyInfo(publicKeyInfo)
+	return ok && string(algorithm) == algorithmP521
 }
 
 func isRSA(publicKeyInfo []byte) bool {

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -76,8 +77,25 @@ func (p *Profile) setDomain(domain string) {
 // signaturePrefix is the signature algorithm and the header of a BIT STRING of 64 whole bytes.
 const signaturePrefix = algorithmEd25519 + "\x03\x41\x00"
 
-// FormatSPIFFEID returns spiffe://<domain>/svc/<service>.
-func FormatSPIFFEID(domain, service string) string { return "spiffe://" + domain + "/svc/" + service }
+// FormatSPIFFEID returns spiffe://<domain>/svc/<service>, or spiffe://<domain>/ns/<namespace>/sa/<label>.
+func FormatSPIFFEID(domain, service string) string {
+	if label, namespace := schema.SplitService(service); namespace != "" {
+		return "spiffe://" + domain + "/ns/" + namespace + "/sa/" + label
+	}
+	return "spiffe://" + domain + "/svc/" + service
+}
+
+// ParseSPIFFEID is the inverse of FormatSPIFFEID. It does not validate the service.
+func ParseSPIFFEID(domain, id string) (service string, ok bool) {
+	path, ok := strings.CutPrefix(id, "spiffe://"+domain+"/")
+	switch segments := strings.Split(path, "/"); {
+	case len(segments) == 2:
+		service = segments[1]
+	case len(segments) == 4:
+		service = schema.JoinService(segments[3], segments[1])
+	}
+	return service, ok && FormatSPIFFEID(domain, service) == id
+}
 
 // Assemble returns the DER certificate or CRL made of tbs and its Ed25519 signature.
 func Assemble(tbs []byte, signature schema.Signature) []byte {

@@ -69,6 +69,7 @@ func marshalRSA(bitCount uint, lowBit int64, exponent int) []byte {
 func generateLeafKeys() (infos [][]byte) {
 	for _, key := range []crypto.Signer{
 		testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), testutil.Must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)), testutil.Must(rsa.GenerateKey(rand.Reader, 2048)),
+		testutil.Must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)),
 	} {
 		infos = append(infos, testutil.Must(x509.MarshalPKIXPublicKey(key.Public())))
 	}
@@ -222,7 +223,7 @@ func TestCheckPublicKeyInfoRefuses(t *testing.T) {
 	for expected, der := range map[string][]byte{
 		"not a DER":          append(bytes.Clone(p256), 0),
 		"uncompressed point": offCurve,
-		"not supported":      testutil.Must(x509.MarshalPKIXPublicKey(testutil.Must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)).Public())),
+		"not supported":      testutil.Must(x509.MarshalPKIXPublicKey(testutil.Must(ecdsa.GenerateKey(elliptic.P224(), rand.Reader)).Public())),
 		"prime order":        EncodePublicKeyInfo(schema.PublicKey{}),
 		"2047 bits":          marshalRSA(2047, 1, 65537),
 		"8193 bits":          marshalRSA(8193, 1, 65537),

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -20,6 +21,7 @@ type IdentityConfig struct {
 	Address           string
 	Ports             []schema.NamedPort
 	Aliases           []string
+	Lifetime          time.Duration
 	GenerateKey       func() (crypto.Signer, error)
 	Stored            *renewal.Credential
 	OnIssue           func(*renewal.Credential)
@@ -42,13 +44,16 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	if err := validateEndpoint(config.Name, config.Address); err != nil {
 		return nil, err
 	}
+	if err := schema.ValidateLifetime("Lifetime", config.Lifetime); err != nil {
+		return nil, err
+	}
 	if err := (&schema.EndpointOptions{Ports: config.Ports, Aliases: config.Aliases}).Validate("any"); err != nil {
 		return nil, err
 	}
 	i := &Identity{client: c, config: config}
 	i.config.Stored = nil
 	settings := renewal.IdentityConfig{
-		Name: config.Name, Aliases: config.Aliases, GenerateKey: config.GenerateKey, Stored: config.Stored, DiscardCredential: config.DiscardCredential,
+		Name: config.Name, Aliases: config.Aliases, Lifetime: config.Lifetime, GenerateKey: config.GenerateKey, Stored: config.Stored, DiscardCredential: config.DiscardCredential,
 		OnChange: i.changes.notifyAll,
 	}
 	if config.GenerateKey == nil {

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -26,6 +27,7 @@ type IssueRequest struct {
 	CSR       *x509.CertificateRequest
 	Address   string
 	Options   schema.EndpointOptions
+	Lifetime  time.Duration
 }
 
 // Issue returns a certificate once its signature and its receipt are verified.
@@ -37,11 +39,11 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*renewal.Cert
 	if err == nil && request.CSR != nil {
 		err = c.checkCSRContents(ctx, &request)
 	}
-	issue := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, AcceptsTerms: true}
+	issue := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, AcceptsTerms: true, Lifetime: request.Lifetime}
 	if !request.Options.Equal(nil) {
 		issue.Options = &request.Options
 	}
-	if err = cmp.Or(err, issue.Options.Validate(request.Address)); err != nil {
+	if err = cmp.Or(err, issue.Options.Validate(request.Address), schema.ValidateLifetime("Lifetime", request.Lifetime)); err != nil {
 		return nil, err
 	}
 	return Await(ctx, c, func(scope *sched.Scope, done func(*renewal.Certificate, error)) {
@@ -75,21 +77,25 @@ func (c *Client) checkCSRContents(ctx context.Context, request *IssueRequest) er
 	return invalid.MarkError(pkcs10.CheckContents(request.CSR, dnsNames, pki.FormatSPIFFEID(domain, name.Service)))
 }
 
-// GenerateKey returns a leaf key of type p256, p384, rsa2048, rsa4096 or ed25519. The empty type is p256.
+// GenerateKey returns a leaf key of type p256, p384, p521, rsa2048, rsa3072, rsa4096 or ed25519. The empty type is p256.
 func GenerateKey(keyType string) (crypto.Signer, error) {
 	switch keyType {
 	case "", "p256":
 		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	case "p384":
 		return ecdsa.GenerateKey(elliptic.P384(), rand.Reader)
+	case "p521":
+		return ecdsa.GenerateKey(elliptic.P521(), rand.Reader)
 	case "rsa2048":
 		return rsa.GenerateKey(rand.Reader, 2048)
+	case "rsa3072":
+		return rsa.GenerateKey(rand.Reader, 3072)
 	case "rsa4096":
 		return rsa.GenerateKey(rand.Reader, 4096)
 	case "ed25519":
 		return GenerateSigningKey(), nil
 	default:
-		return nil, invalid.Errorf("key type is %q, expected p256, p384, rsa2048, rsa4096 or ed25519", keyType)
+		return nil, invalid.Errorf("key type is %q, expected p256, p384, p521, rsa2048, rsa3072, rsa4096 or ed25519", keyType)
 	}
 }
 

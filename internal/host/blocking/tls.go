@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -58,7 +57,7 @@ func (i *Identity) ClientTLSConfig(service string) *tls.Config {
 
 // findServerName returns the DNS name of service, or "" for a pattern or without the genesis.
 func (c *Client) findServerName(service string) string {
-	if schema.ValidateLabel("service name", service) != nil {
+	if schema.ValidateService(service) != nil {
 		return ""
 	}
 	if c.Chain() == nil {
@@ -140,16 +139,9 @@ func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []str
 		if list.IsRevoked(peer) {
 			return fmt.Errorf("certificate %d of %s is %w", peer.SerialNumber, name, ErrRevoked)
 		}
-		if !slices.ContainsFunc(allowedServices, func(pattern string) bool { return matchesService(pattern, name.Service) }) {
+		if !schema.MatchesService(allowedServices, name.Service) {
 			return invalid.Errorf("peer is service %q, expected one of %q", name.Service, allowedServices)
 		}
 		return nil
 	}
-}
-
-func matchesService(pattern, service string) bool {
-	if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
-		return strings.HasPrefix(service, prefix)
-	}
-	return pattern == service
 }

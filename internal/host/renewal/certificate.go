@@ -83,9 +83,12 @@ func EncodePublicKey(publicKey crypto.PublicKey) ([]byte, error) {
 func ParseInstanceName(certificate *x509.Certificate) (schema.InstanceName, error) {
 	for names := certificate.DNSNames; len(names) >= 2; names = names[1:] { // Aliases may precede the two.
 		instance, serviceName, _ := strings.Cut(names[1], ".")
-		service, zone, _ := strings.Cut(names[0], ".")
-		if serviceName == names[0] && strings.HasPrefix(zone, "svc.") {
-			return schema.InstanceName{Service: service, Instance: instance}, nil
+		switch labels := strings.SplitN(serviceName, ".", 4); {
+		case serviceName != names[0]:
+		case len(labels) > 2 && labels[1] == schema.ServiceZone:
+			return schema.InstanceName{Service: labels[0], Instance: instance}, nil
+		case len(labels) > 3 && labels[2] == schema.NamespaceZone:
+			return schema.InstanceName{Service: schema.JoinService(labels[0], labels[1]), Instance: instance}, nil
 		}
 	}
 	return schema.InstanceName{}, invalid.Errorf("certificate for %q is not a service certificate", certificate.DNSNames)

@@ -23,6 +23,8 @@ const minRenewalFraction, maxRenewalFraction = 0.4, 0.6
 type IdentityConfig struct {
 	Name    schema.InstanceName
 	Aliases []string
+	// Lifetime, unless 0, is the one to request. A stored credential with a longer one is renewed at once.
+	Lifetime time.Duration
 	// GenerateKey runs off the loop, and returns the key for each certificate.
 	GenerateKey func() (crypto.Signer, error)
 	// Stored is a verified credential from an earlier run. It is ignored if it is for another name or key.
@@ -96,7 +98,7 @@ func (s *Set) Add(config IdentityConfig) *Identity {
 	if stored != nil && stored.matchesName(config.Name) {
 		i.setCredential(initial, stored)
 		i.trackCertificate(initial, stored, s.env.WallTime())
-		if !stored.hasAliases(config.Aliases) || s.config.Trust.ContainsLost(initial.position) {
+		if config.Lifetime != 0 && initial.lifetime > config.Lifetime || !stored.hasAliases(config.Aliases) || s.config.Trust.ContainsLost(initial.position) {
 			initial.renewAt = 0
 		}
 	}

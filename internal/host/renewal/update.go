@@ -113,7 +113,7 @@ func (i *Identity) renewCertificate(done func(error)) {
 }
 
 func (i *Identity) issueWithoutEndpoint(scope *sched.Scope, publicKeyInfo []byte, done func(*Certificate, error)) {
-	operation := &schema.Issue{Name: i.config.Name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true}
+	operation := &schema.Issue{Name: i.config.Name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true, Lifetime: i.config.Lifetime}
 	if len(i.config.Aliases) > 0 {
 		operation.Options = &schema.EndpointOptions{Aliases: i.config.Aliases}
 	}

@@ -91,7 +91,7 @@ func joinAliases(options *schema.EndpointOptions) string {
 
 // isCoveredBy reports whether patterns cover the record's service, or name one of its aliases.
 func (r *Record) isCoveredBy(patterns ...string) bool {
-	return r.Service != "" && state.CoversPattern(patterns, r.Service) ||
+	return r.Service != "" && schema.MatchesService(patterns, r.Service) ||
 		r.Aliases != "" && slices.ContainsFunc(strings.Split(r.Aliases, ","), func(alias string) bool { return slices.Contains(patterns, alias) })
 }
 

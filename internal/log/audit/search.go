@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -178,7 +177,7 @@ func (q *Query) matches(record *Record) bool {
 }
 
 func matchesFilter(pattern, value string) bool {
-	return pattern == "" || value != "" && state.CoversPattern([]string{pattern}, value)
+	return pattern == "" || value != "" && schema.MatchesService([]string{pattern}, value)
 }
 
 // ListOperations returns the values that the Operation of a Record can have.
@@ -195,7 +194,7 @@ func (q *Query) matchesOperation(operation string) bool {
 		return true
 	}
 	if q.Operation != "" {
-		return state.CoversPattern([]string{q.Operation}, strings.ToLower(operation))
+		return schema.MatchesService([]string{q.Operation}, strings.ToLower(operation))
 	}
 	return q.AllOperations || operation == OperationIssue
 }

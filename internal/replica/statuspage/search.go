@@ -84,7 +84,10 @@ func runSearch(snapshot *Snapshot, log Log, query string, offset uint32) *search
 
 // parseName accepts SERVICE/INSTANCE, a SPIFFE ID, and what schema.SplitLookupName does.
 func parseName(domain, query string) schema.InstanceName {
-	query = strings.TrimPrefix(strings.ToLower(query), pki.FormatSPIFFEID(domain, ""))
+	query = strings.ToLower(query)
+	if service, isID := pki.ParseSPIFFEID(domain, query); isID {
+		return schema.InstanceName{Service: service}
+	}
 	if service, instance, found := strings.Cut(query, "/"); found {
 		return schema.InstanceName{Service: service, Instance: instance}
 	}

@@ -6,6 +6,7 @@ package nametrie
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"strconv"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -73,11 +74,16 @@ func MakeRevocationListEndpoint(index int64) *schema.Endpoint {
 	return &schema.Endpoint{InstanceName: schema.InstanceName{Service: RevocationListService}, Address: strconv.FormatInt(index, 10)}
 }
 
-// CanListAsDualStack reports whether service fits in an instance name. Only a relay service can be longer, and
-// resolvers read all endpoints of those.
-func CanListAsDualStack(service string) bool { return len(service) <= schema.MaxLabelLength }
+// CanListAsDualStack is false only for a relay service that is longer than an instance name. Resolvers read all endpoints of those.
+func CanListAsDualStack(service string) bool {
+	return len(service) <= schema.MaxLabelLength || schema.HasNamespace(service)
+}
 
-// MakeDualStackEndpoint returns the leaf that lists service in DualStackService.
+// MakeDualStackEndpoint returns the leaf that lists service in DualStackService, by its digest if it is too long.
 func MakeDualStackEndpoint(service string) *schema.Endpoint {
+	if len(service) > schema.MaxLabelLength {
+		digest := sha256.Sum256([]byte(service))
+		service = fmt.Sprintf("#%x", digest[:schema.MaxLabelLength/2])
+	}
 	return &schema.Endpoint{InstanceName: schema.InstanceName{Service: DualStackService, Instance: service}}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -168,6 +169,9 @@ func (c *checker) verifyWrite(o *observation, r receipt) error {
 		return fmt.Errorf("parse root certificate: %w", err)
 	}
 	serviceName := o.Service + ".svc." + c.chain.genesis.domain
+	if strings.Contains(o.Service, ".") {
+		serviceName = o.Service + ".ns." + c.chain.genesis.domain
+	}
 	switch {
 	case !isLoggedAt(leaf, r.index, e):
 		return fmt.Errorf("certificate with serial number %v is not entry %d", leaf.SerialNumber, r.index)

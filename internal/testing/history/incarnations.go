@@ -54,9 +54,11 @@ type incarnationModel struct {
 	hasHadLapseBacklog bool
 }
 
-func (d *decoder) readOptionalIncarnation() int64 {
+func (d *decoder) readOptionalIncarnation() int64 { return d.readOptionalInt64(0xfe) }
+
+func (d *decoder) readOptionalInt64(marker byte) int64 {
 	var isPresent bool
-	if d.input, isPresent = bytes.CutPrefix(d.input, []byte{0xfe}); !isPresent {
+	if d.input, isPresent = bytes.CutPrefix(d.input, []byte{marker}); !isPresent {
 		return 0
 	}
 	return d.readInt64()

@@ -41,7 +41,7 @@ const (
 type instanceName struct{ service, instance string }
 
 func (d *decoder) readInstanceName() instanceName {
-	return instanceName{d.readString(71), d.readLabel()}
+	return instanceName{d.readString(127), d.readLabel()}
 }
 
 type approval struct {
@@ -133,7 +133,7 @@ func (r *request) isSignedByAuthor(genesisHash tlog.Hash) bool {
 	return r.author.verifySignature(buildMessage("request-tree", genesisHash, slices.Concat(r.path.salt, hash)), r.signature)
 }
 
-func (d *decoder) readPattern() string { return d.readString(64) }
+func (d *decoder) readPattern() string { return d.readString(127) }
 
 type grant struct{ services, networks []string }
 
@@ -145,6 +145,7 @@ func (d *decoder) readGrant() (g grant) {
 	}
 	g.networks, _ = readList(d, 255, (*decoder).readLabel), d.readFixed(4+4)
 	if isExtended {
+		d.readOptionalInt64(0xff) // max_lifetime
 		_, _, _ = d.readInt64(), d.readString(64), d.readString(64)
 	}
 	return g
@@ -164,8 +165,8 @@ func (g grant) coversEndpoint(address string, aliases []string) bool {
 func (d *decoder) readOperation(r *request) {
 	switch r.tag {
 	case tagIssue:
-		d.input = bytes.TrimPrefix(d.input, []byte{0xff}) // accepts_terms
-		r.incarnation = d.readOptionalIncarnation()
+		d.input = bytes.TrimPrefix(d.input, []byte{0xff})                         // accepts_terms
+		r.incarnation, _ = d.readOptionalIncarnation(), d.readOptionalInt64(0xfd) // lifetime
 		r.name, r.options = d.readNameAndOptions()
 		r.address, r.publicKeyInfo = d.readString(255), d.readBytes(1100)
 	case tagRegister:

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"strings"
 )
@@ -130,6 +132,9 @@ func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 		}
 	}
 	if isLarge && ipv6Count > 0 && ipv6Count < len(members) {
+		if digest := sha256.Sum256([]byte(service)); len(service) > 63 {
+			service = "#" + hex.EncodeToString(digest[:31])
+		}
 		leaves = append(leaves, newTrieLeaf(instanceName{"_dual-stack", service}, "", ""))
 	}
 	return leaves
