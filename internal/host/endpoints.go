@@ -12,7 +12,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/schema"
@@ -129,11 +128,6 @@ func (c endpointCluster) Watch(scope *sched.Scope, query names.Query, callback f
 			scope.OnCancel(cancel)
 		}
 	})
-}
-
-func (c endpointCluster) SendHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank int, done func(*protocol.HeartbeatReply, error)) {
-	peers.CallWithAccept(c.Peers, scope, peers.Options{FirstRank: rank, MinTimeout: heartbeat.MaxAckDelay}, call,
-		func(reply *protocol.HeartbeatReply, accept func(*protocol.HeartbeatReply, error)) { accept(reply, nil) }, done)
 }
 
 func (c endpointCluster) NewWaitError(cause error, startedAt time.Duration) error {

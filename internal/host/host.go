@@ -31,7 +31,7 @@ import (
 // Config configures a Host. Package client documents the settings that it shares.
 type Config struct {
 	Scheduler sched.Scheduler
-	Network   peers.Network
+	Network   Network
 	// Storage may be nil.
 	Storage statefile.Storage
 	// Entropy must be unpredictable in a process. It is read on the loop, and by New.
@@ -69,6 +69,7 @@ type Host struct {
 	Renewals    *renewal.Set
 	Endpoints   *reconcile.Reconciler
 
+	network         Network
 	sendsHeartbeats bool
 }
 
@@ -83,7 +84,7 @@ func New(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Env: e, Trust: store, sendsHeartbeats: config.SendHeartbeats}
+	h := &Host{Env: e, Trust: store, network: config.Network, sendsHeartbeats: config.SendHeartbeats}
 	getHostKey := func() ed25519.PrivateKey { return h.Submitter.GetHostKey() }
 	h.Peers = peers.New(e, peers.Config{
 		Network: config.Network, Trust: store, GetHostKey: getHostKey, Replicas: config.Replicas, Relays: config.Relays, Datacenter: config.Datacenter, Storage: config.Storage,

@@ -103,6 +103,14 @@ func (a *admission) admit(p *permit, done func(*schema.Refusal)) {
 
 func (a *admission) isAdmitted(p *permit) bool { return a.scheduler.Now() < p.admittedUntil }
 
+// extendAdmission takes the word of a correct replica, given after confirmedAt, that the client holds an enrolled key. That may
+// be another than p.key, so it admits no key, and yields to a pending check.
+func (p *permit) extendAdmission(confirmedAt time.Duration) {
+	if confirmedAt < p.admittedUntil && !p.isQueued {
+		p.admittedUntil = max(p.admittedUntil, confirmedAt+admissionLifetime)
+	}
+}
+
 func refuseKey(key schema.PublicKey) *schema.Refusal {
 	return schema.Refuse(schema.Unauthorized, "the connection's key %s is not enrolled", key)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -40,10 +41,11 @@ type Faults struct {
 
 // A Core serves hosts from its caches and its own calls to the replicas. Use it and its sessions only on the loop.
 type Core struct {
-	config    CoreConfig
-	host      *host.Host
-	names     *names.Relay
-	admission *admission
+	config     CoreConfig
+	host       *host.Host
+	names      *names.Relay
+	admission  *admission
+	heartbeats *heartbeat.Forwarder
 }
 
 // NewCore returns a Core whose mirror starts to sync.
@@ -54,5 +56,6 @@ func NewCore(config CoreConfig) (_ *Core, err error) {
 	}
 	c.host.Trust.Losses.Subscribe(func(loss trust.Loss) { c.names.DropHead(loss.ContainsHead) })
 	c.admission = newAdmission(c.host.Scheduler, newKeyCheck(upstream, func() *schema.Head { return c.names.Status().Head }))
+	c.heartbeats = newHeartbeatForwarder(c.host)
 	return c, nil
 }

@@ -146,6 +146,8 @@ func (s *Session) dispatchCall(c *call) {
 	switch message := c.Message.(type) {
 	case *protocol.Sync:
 		s.serveEnrolled(c, func() { s.serveSync(c, message) })
+	case *protocol.Heartbeat:
+		s.forwardHeartbeat(c, message)
 	case *protocol.GetChain:
 		c.Reply(s.core.buildChainReply(message))
 	default:

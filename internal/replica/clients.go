@@ -82,7 +82,7 @@ func getCallPriority(call protocol.Message) fairshare.Priority {
 	switch call := call.(type) {
 	case *protocol.Sync:
 		return names.GetSyncPriority(call.Payload)
-	case *protocol.Heartbeat:
+	case *protocol.Heartbeat, *protocol.HeartbeatColumn:
 		return fairshare.PriorityRefresh
 	case *protocol.Submit, *protocol.Hedge, *protocol.RelayedSubmit, *protocol.Cancel, *protocol.Run:
 		return fairshare.PriorityRequest

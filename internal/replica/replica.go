@@ -138,6 +138,7 @@ func runProcess(
 	p.loop.Post(p.node.Start)
 	p.background.Go(func() { p.watchForVolume(directory) })
 	sched.Every(p.loop, tuningInterval, func() { isStormPossible.Store(signing.PredictStormSize(p.node.CommittedView()) > 0) })
+	p.serveDatagrams(listeners[0].Addr())
 	p.serveHTTP(listeners[1], p.newLogHandler())
 	p.serveHTTP(listeners[2], p.newStatusHandler(settings.DataDirectory))
 	logger.Info("replica started", "name", settings.Name, "listen", settings.Listen, "size", p.node.Log().Size())

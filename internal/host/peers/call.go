@@ -29,6 +29,8 @@ type Options struct {
 	IsDropped func() bool
 	// OnSent, unless nil, precedes the end of a call whose message any replica may have received.
 	OnSent func()
+	// OnAttempt, unless nil, gets the peer of each attempt.
+	OnAttempt func(*Peer)
 }
 
 // Call obtains one valid reply of type R from any replica. Verify runs off the loop, for one reply at a time and never
@@ -151,6 +153,9 @@ func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
 	}
 	started := attempt.Replica.getConnection(hedge).startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
 	c.exchanges = append(c.exchanges, started)
+	if c.options.OnAttempt != nil {
+		c.options.OnAttempt(attempt.Replica)
+	}
 	if !slices.Contains(c.asked, attempt.Replica) {
 		c.asked = append(c.asked, attempt.Replica)
 	}

@@ -142,3 +142,6 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 		}
 	}
 }
+
+// DemoteRelay makes calls avoid a relay whose answer, or lack of one, has turned out to be its own fault.
+func (s *Set) DemoteRelay(relay *Peer) { s.relays.caller.ReportFailure(relay, calling.ErrInvalidReply) }

@@ -295,12 +295,20 @@ func (m *model) Watch(scope *sched.Scope, query names.Query, callback func(names
 	scope.After(modelLatency, poll)
 }
 
-func (m *model) SendHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank int, done func(*protocol.HeartbeatReply, error)) {
+func (*model) HasRelays() bool { return false }
+
+func (m *model) SendHeartbeat(*sched.Scope, *schema.Member, *protocol.Heartbeat, func(*protocol.HeartbeatReply)) {
+	m.t.Error("a host without relays has chosen a fallback member")
+}
+
+func (*model) SendDatagram(*sched.Scope, string, []byte, func([]byte)) {}
+
+func (m *model) ForwardHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank int, done func(*protocol.HeartbeatReply)) func() {
 	m.heartbeats = append(m.heartbeats, m.Now())
-	cancel := func() { done(nil, scope.Err()) }
+	cancel := func() { done(nil) }
 	if rank < m.silentRankCount {
 		scope.OnCancel(cancel)
-		return
+		return func() {}
 	}
 	m.serve(scope, func() {
 		reply, now := &protocol.HeartbeatReply{Acks: make([]protocol.HeartbeatAck, len(call.Rows))}, heartbeat.Clock(0).Add(m.Now())
@@ -315,8 +323,9 @@ func (m *model) SendHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank
 				}
 			}
 		}
-		done(reply, nil)
+		done(reply)
 	}, cancel)
+	return func() {}
 }
 
 func (m *model) markDown(label string) {

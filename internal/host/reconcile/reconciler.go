@@ -16,7 +16,6 @@ package reconcile
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"fmt"
 	"io"
 	"time"
@@ -41,20 +40,17 @@ type Page struct {
 
 // A Cluster is the Reconciler's access to the replicas. Each done runs once, also if scope is cancelled.
 type Cluster interface {
+	heartbeat.Cluster
 	// GetRecentHead may return the head of one replica. GetHead returns one that is not older than its call.
 	GetRecentHead(scope *sched.Scope, done func(*schema.Head, error))
 	GetHead(scope *sched.Scope, done func(*schema.Head, error))
 	// GetStateVersion returns the version of the latest head of any request or name sync.
 	GetStateVersion() uint16
-	GetHostKey() ed25519.PrivateKey
-	GetMembership() *schema.Membership
 	ReadPage(scope *sched.Scope, call *protocol.GetRegistrations, done func(Page, error))
 	// Execute commits a request of the host. A validity of 0 is the configured one.
 	Execute(scope *sched.Scope, validity time.Duration, build Build, done func(*schema.Receipt, error))
 	// Watch calls callback with the first fresh answer to query and with each change, until scope is cancelled.
 	Watch(scope *sched.Scope, query names.Query, callback func(names.Answer))
-	// SendHeartbeat sends call to the replica that is preferred after rank others.
-	SendHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank int, done func(*protocol.HeartbeatReply, error))
 	// NewWaitError returns the error of a call that has waited since startedAt, and has sent nothing.
 	NewWaitError(cause error, startedAt time.Duration) error
 }

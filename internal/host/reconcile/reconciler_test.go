@@ -329,7 +329,7 @@ func TestOutageBoundsTheRequestsAndTheHeartbeats(t *testing.T) {
 		r.SetEndpoint(makeName(fmt.Sprint(index)), &Endpoint{Address: "x"})
 	}
 	m.RunFor(outage)
-	if maxCount := maxConcurrentRequests * int(outage/(requestTimeout*4/5)); m.submitCount > maxCount || len(m.heartbeats) > int(outage/heartbeat.Interval)+maxPromptRetries {
+	if maxCount := maxConcurrentRequests * int(outage/(requestTimeout*4/5)); m.submitCount > maxCount || len(m.heartbeats) > int(outage/heartbeat.Interval)+heartbeat.MaxPromptRetries {
 		t.Errorf("sent %d requests and %d heartbeats, expected at most %d and one per interval", m.submitCount, len(m.heartbeats), maxCount)
 	}
 	m.isUnavailable = false

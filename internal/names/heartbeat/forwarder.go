@@ -15,14 +15,15 @@ const (
 	// A Forwarder collects calls for batchDelay, and then waits for at most ackTimeout. A liar's acknowledgement looks
 	// like any other, so a quorum of them does not end the wait.
 	batchDelay, ackTimeout = 100 * time.Millisecond, 700 * time.Millisecond
-	// maxCallsPerBatch lets one Forwarder serve 300,000 processes.
-	maxCallsPerBatch = 8192
 	// maxRowsPerMember rows of a call are delivered: those under the member's previous and current key.
 	maxRowsPerMember = 2
-	maxColumnLength  = maxRowsPerMember * maxCallsPerBatch
+	// maxCallsPerBatch lets one Forwarder serve 160,000 processes.
+	maxCallsPerBatch = protocol.MaxColumnLength / maxRowsPerMember
+	// MaxRowRate bounds the rows that a Forwarder sends one member in a second.
+	MaxRowRate = protocol.MaxColumnLength * int(time.Second/batchDelay)
 )
 
-// A Column holds the rows of many processes for one member.
+// A Column holds rows for one member, as a message between replicas or as a datagram.
 type Column struct {
 	// Round is repeated in the ColumnAcks.
 	Round uint64
@@ -32,7 +33,7 @@ type Column struct {
 // Wire implements wire.Message.
 func (m *Column) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Round)
-	wire.List(c, &m.Rows, maxColumnLength)
+	wire.List(c, &m.Rows, protocol.MaxColumnLength)
 }
 
 // ColumnAcks answers a Column, with one acknowledgement for each row.
@@ -44,7 +45,7 @@ type ColumnAcks struct {
 // Wire implements wire.Message.
 func (m *ColumnAcks) Wire(c *wire.Codec) {
 	wire.Uint64(c, &m.Round)
-	wire.List(c, &m.Acks, maxColumnLength)
+	wire.List(c, &m.Acks, protocol.MaxColumnLength)
 }
 
 // A Forwarder turns the heartbeats of its clients into one Column for each member. It holds no key, so it can
@@ -73,7 +74,7 @@ type pendingColumn struct {
 
 type pendingCall struct {
 	result *protocol.HeartbeatReply
-	reply  func(protocol.Message)
+	reply  func(*protocol.HeartbeatReply)
 }
 
 // NewForwarder returns a Forwarder whose send may drop a Column, and may call ReceiveAcks.
@@ -82,7 +83,7 @@ func NewForwarder(scheduler sched.Scheduler, send func(to schema.MemberID, colum
 }
 
 // Forward delivers the rows of call for the members of membership. It either returns a refusal or calls reply once.
-func (f *Forwarder) Forward(account string, membership *schema.Membership, call *protocol.Heartbeat, reply func(protocol.Message)) *schema.Refusal {
+func (f *Forwarder) Forward(account string, membership *schema.Membership, call *protocol.Heartbeat, reply func(*protocol.HeartbeatReply)) *schema.Refusal {
 	if f.collecting == nil {
 		f.collecting = new(batch)
 		f.scheduler.After(batchDelay, f.sendBatch)
@@ -155,4 +156,17 @@ func (f *Forwarder) finishBatch(round uint64) {
 			call.reply(call.result)
 		}
 	}
+}
+
+// CountCurrentAcks returns the number of members that claim to have counted a row of call. A correct one does so only for
+// a row that a live incarnation has created within Timeout. Reply must be that of Forward.
+func CountCurrentAcks(call *protocol.Heartbeat, reply *protocol.HeartbeatReply) int {
+	members := make([]schema.MemberID, 0, protocol.MaxHeartbeatRows)
+	for position, row := range call.Rows {
+		ack := &reply.Acks[position]
+		if _, isCurrent := GetAge(&row.Row, loadClock(ack[:])); isCurrent && *ack != (protocol.HeartbeatAck{}) && !slices.Contains(members, row.Member) {
+			members = append(members, row.Member)
+		}
+	}
+	return len(members)
 }

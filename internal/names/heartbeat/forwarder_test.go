@@ -37,8 +37,8 @@ func TestForwarderSendsOneColumnPerMemberAndReturnsEachAck(t *testing.T) {
 		})
 		var actual []byte
 		for _, call := range []*protocol.Heartbeat{makeCall(10, 1, 2), makeCall(20, 3, 2, 1, 1, 1)} {
-			if refusal := forwarder.Forward("host", twoMembers, call, func(reply protocol.Message) {
-				for _, ack := range reply.(*protocol.HeartbeatReply).Acks {
+			if refusal := forwarder.Forward("host", twoMembers, call, func(reply *protocol.HeartbeatReply) {
+				for _, ack := range reply.Acks {
 					actual = append(actual, ack[0])
 				}
 			}); refusal != nil {

@@ -2,7 +2,7 @@
 //
 // A heartbeat has one row for each member, with a MAC under the Diffie-Hellman secret of the host's key and the
 // member's signing key. An untrusted Forwarder carries the rows of many processes to each member as a column, and
-// returns the member's acknowledgements. See journal/heartbeat-rows.md.
+// returns the member's acknowledgements. A Sender that lacks them takes a direct path. See journal/heartbeat-rows.md.
 //
 // Invariants: only the host and the member itself can create a row or an acknowledgement that the other accepts. A
 // row is dated on its member's clock, no earlier than its creation and at most MaxAckDelay later, so withholding or

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"maps"
+	"math/bits"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -38,14 +39,19 @@ func NewSigner(genesis schema.Hash, random io.Reader) *Signer {
 
 // A Round is one attempt to deliver a heartbeat.
 type Round struct {
-	// Call goes to any one server.
+	// Call goes to a Forwarder.
 	Call *protocol.Heartbeat
 
-	id        schema.IncarnationID
-	createdAt time.Duration
-	quorum    int
-	// keys has the key of each row.
-	keys []*Key
+	id         schema.IncarnationID
+	createdAt  time.Duration
+	membership *schema.Membership
+	// rows has an element for each of Call.Rows, which are in the order of the membership.
+	rows []rowSource
+}
+
+type rowSource struct {
+	key            *Key
+	memberPosition int
 }
 
 // CreateRound returns the rows of the incarnation with id and index for membership.
@@ -54,15 +60,18 @@ func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, memb
 		s.hostKey, s.members = hostKey, map[schema.MemberID]*memberState{}
 	}
 	maps.DeleteFunc(s.members, func(id schema.MemberID, _ *memberState) bool { return membership.ByID(id) == nil })
-	round := &Round{Call: new(protocol.Heartbeat), id: id, createdAt: now, quorum: membership.Quorum()}
-	for _, member := range membership.Members {
-		state := s.updateMember(&member)
+	count := len(membership.Members)
+	round := &Round{&protocol.Heartbeat{Rows: make([]protocol.AddressedRow, 0, count)}, id, now, membership, make([]rowSource, 0, count)}
+	for position := range membership.Members {
+		member := &membership.Members[position]
+		state := s.updateMember(member)
 		date := state.clock.Add(now - state.sampledAt)
 		if state.ackedKey == nil { // a random date only asks for the clock, and no earlier acknowledgement answers it
 			date = DrawClock(s.random)
 		}
 		addRow := func(key *Key) {
-			round.Call.Rows, round.keys = append(round.Call.Rows, protocol.AddressedRow{Member: member.ID, Row: key.CreateRow(id, index, date)}), append(round.keys, key)
+			round.Call.Rows = append(round.Call.Rows, protocol.AddressedRow{Member: member.ID, Row: key.CreateRow(id, index, date)})
+			round.rows = append(round.rows, rowSource{key, position})
 		}
 		if state.ackedKey != nil && state.ackedKey != state.key {
 			addRow(state.ackedKey)
@@ -101,26 +110,43 @@ type Result struct {
 	IsRedated bool
 }
 
-// CheckReply takes the untrusted reply to round.
-func (s *Signer) CheckReply(round *Round, now time.Duration, reply *protocol.HeartbeatReply) Result {
-	if now-round.createdAt > MaxAckDelay || len(reply.Acks) != len(round.keys) {
-		return Result{}
+// A memberSet has a bit for each position in the membership of a Round.
+type memberSet uint64
+
+func (s memberSet) contains(position int) bool { return s>>position&1 != 0 }
+
+// A Tally holds the members that have acknowledged a row of one Round, and those of them that have counted it.
+type Tally struct{ answered, counted memberSet }
+
+func (t Tally) merge(other Tally) Tally {
+	return Tally{t.answered | other.answered, t.counted | other.counted}
+}
+
+// GetResult returns what tally shows.
+func (r *Round) GetResult(tally Tally) Result {
+	quorum := r.membership.Quorum()
+	isDelivered := bits.OnesCount64(uint64(tally.counted)) >= quorum
+	return Result{IsDelivered: isDelivered, IsRedated: !isDelivered && bits.OnesCount64(uint64(tally.answered)) >= quorum}
+}
+
+// CheckAcks takes the untrusted acknowledgements of the rows of round from firstRow on.
+func (s *Signer) CheckAcks(round *Round, now time.Duration, firstRow int, acks []protocol.HeartbeatAck) (tally Tally) {
+	if now-round.createdAt > MaxAckDelay || firstRow+len(acks) > len(round.rows) {
+		return Tally{}
 	}
-	answered, counted := map[schema.MemberID]bool{}, map[schema.MemberID]bool{}
-	for position, key := range round.keys {
-		row := &round.Call.Rows[position]
-		clock, isValid := key.verifyAck(round.id, &row.Row, &reply.Acks[position])
+	for offset := range acks {
+		row, source := &round.Call.Rows[firstRow+offset], &round.rows[firstRow+offset]
+		clock, isValid := source.key.verifyAck(round.id, &row.Row, &acks[offset])
 		state := s.members[row.Member]
 		if !isValid || state == nil {
 			continue
 		}
-		answered[row.Member] = true
+		tally.answered |= 1 << source.memberPosition
 		// A host whose clock has stood still, as in a suspended machine, dates its row too early.
 		if age, isCurrent := GetAge(&row.Row, clock); isCurrent && age <= now-round.createdAt+maxClockError {
-			counted[row.Member] = true
+			tally.counted |= 1 << source.memberPosition
 		}
-		state.ackedKey, state.clock, state.sampledAt = key, clock, round.createdAt
+		state.ackedKey, state.clock, state.sampledAt = source.key, clock, round.createdAt
 	}
-	isDelivered := len(counted) >= round.quorum
-	return Result{IsDelivered: isDelivered, IsRedated: !isDelivered && len(answered) >= round.quorum}
+	return tally
 }

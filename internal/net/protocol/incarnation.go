@@ -71,10 +71,21 @@ type Heartbeat struct {
 // Wire implements wire.Message.
 func (m *Heartbeat) Wire(c *wire.Codec) { wire.List(c, &m.Rows, MaxHeartbeatRows) }
 
-// HeartbeatReply answers Heartbeat, with one acknowledgement for each row.
+// MaxColumnLength rows fit in MaxCallLength.
+const MaxColumnLength = 8000
+
+// HeartbeatColumn carries the rows of many processes to the member that can verify them. It needs an enrolled key.
+type HeartbeatColumn struct {
+	Rows []HeartbeatRow
+}
+
+// Wire implements wire.Message.
+func (m *HeartbeatColumn) Wire(c *wire.Codec) { wire.List(c, &m.Rows, MaxColumnLength) }
+
+// HeartbeatReply answers Heartbeat and HeartbeatColumn, with one acknowledgement for each row.
 type HeartbeatReply struct {
 	Acks []HeartbeatAck
 }
 
 // Wire implements wire.Message.
-func (m *HeartbeatReply) Wire(c *wire.Codec) { wire.List(c, &m.Acks, MaxHeartbeatRows) }
+func (m *HeartbeatReply) Wire(c *wire.Codec) { wire.List(c, &m.Acks, MaxColumnLength) }

@@ -35,7 +35,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	12: &Hedge{}, 13: &GetKeyAccounts{}, 14: &Run{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
-	32: &Heartbeat{}, 33: &GetRegistrations{},
+	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{},
 	40: &RelayedSubmit{},
 	60: &GetGrant{},
 

@@ -78,7 +78,7 @@ func Start(config Config) *Detector {
 
 // ForwardHeartbeat delivers the rows of a client with account, and either calls reply once or returns a refusal.
 func (d *Detector) ForwardHeartbeat(account string, call *protocol.Heartbeat, reply func(protocol.Message)) *schema.Refusal {
-	return d.forwarder.Forward(account, d.config.GetView().Membership(), call, reply)
+	return d.forwarder.Forward(account, d.config.GetView().Membership(), call, func(acks *protocol.HeartbeatReply) { reply(acks) })
 }
 
 func (d *Detector) sendColumn(to schema.MemberID, column *heartbeat.Column) {
@@ -90,15 +90,20 @@ func (d *Detector) sendColumn(to schema.MemberID, column *heartbeat.Column) {
 }
 
 func (d *Detector) recordColumn(column *heartbeat.Column) *heartbeat.ColumnAcks {
+	return &heartbeat.ColumnAcks{Round: column.Round, Acks: d.RecordRows(column.Rows)}
+}
+
+// RecordRows counts untrusted rows, and returns an acknowledgement or zero for each.
+func (d *Detector) RecordRows(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
 	if d.clockOrigin == nil {
 		d.clockOrigin = new(heartbeat.DrawClock(d.config.Random))
 	}
 	now := d.config.Scheduler.Now()
-	clock, reply := d.clockOrigin.Add(now), &heartbeat.ColumnAcks{Round: column.Round, Acks: make([]protocol.HeartbeatAck, len(column.Rows))}
-	for position := range column.Rows {
-		reply.Acks[position] = d.tracker.recordRow(now, clock, &column.Rows[position])
+	clock, acks := d.clockOrigin.Add(now), make([]protocol.HeartbeatAck, len(rows))
+	for position := range rows {
+		acks[position] = d.tracker.recordRow(now, clock, &rows[position])
 	}
-	return reply
+	return acks
 }
 
 // Stats describes a Detector.

@@ -74,7 +74,11 @@ func (f *fixture) deliver(round *heartbeat.Round) *protocol.HeartbeatReply {
 
 func (f *fixture) sendHeartbeat() heartbeat.Result {
 	round := f.createRound()
-	return f.signer.CheckReply(round, f.clock.Now(), f.deliver(round))
+	return f.checkReply(round, f.deliver(round))
+}
+
+func (f *fixture) checkReply(round *heartbeat.Round, reply *protocol.HeartbeatReply) heartbeat.Result {
+	return round.GetResult(f.signer.CheckAcks(round, f.clock.Now(), 0, reply.Acks))
 }
 
 // requireHeard advances the time, and requires that the member counts the next heartbeat and that the process knows it.
@@ -115,7 +119,7 @@ func TestForwarderCanNeitherFakeADeliveryNorDelayAMark(t *testing.T) {
 		rounds = append(rounds, round)
 		replies = append(replies, f.deliver(rounds[max(0, len(rounds)-1-random.IntN(2)*random.IntN(20))]))
 		f.clock.RunFor(time.Duration(random.IntN(500)) * time.Millisecond)
-		result := f.signer.CheckReply(round, f.clock.Now(), replies[max(0, len(replies)-1-random.IntN(2)*random.IntN(3))])
+		result := f.checkReply(round, replies[max(0, len(replies)-1-random.IntN(2)*random.IntN(3))])
 		heardAt := f.tracker.slots[0].heardAt
 		if result.IsDelivered {
 			deliveredCount++

@@ -2,7 +2,11 @@ package node
 
 import (
 	"crypto/ed25519"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/liveness"
@@ -10,6 +14,9 @@ import (
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
+
+// minColumnCost is the number of rows that a shorter column counts as.
+const minColumnCost = 512
 
 func (n *Node) startLiveness() {
 	config := liveness.Config{
@@ -34,6 +41,29 @@ func (s *Session) forwardHeartbeat(call *protocol.Heartbeat, reply func(protocol
 		return refusal
 	}
 	return s.node.liveness.ForwardHeartbeat(string(s.client.GetAccount()), call, reply)
+}
+
+// RecordHeartbeatRows counts the rows of datagrams, and returns an acknowledgement or zero for each.
+func (n *Node) RecordHeartbeatRows(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
+	if n.failed {
+		return make([]protocol.HeartbeatAck, len(rows))
+	}
+	return n.liveness.RecordRows(rows)
+}
+
+// recordColumn has a rate limit of its own, so that the other calls of a relay's hosts cannot displace their heartbeats.
+func (s *Session) recordColumn(call *protocol.HeartbeatColumn, reply func(protocol.Message)) *schema.Refusal {
+	if s.columnRows == nil {
+		s.columnRows = rate.NewLimiter(rate.Limit(heartbeat.MaxRowRate), heartbeat.MaxRowRate)
+	}
+	if !s.columnRows.AllowN(time.Time{}.Add(s.node.scheduler.Now()), max(len(call.Rows), minColumnCost)) {
+		return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d heartbeat rows per second on one connection", heartbeat.MaxRowRate)
+	}
+	if refusal := s.checkEnrolled(); refusal != nil {
+		return refusal
+	}
+	reply(&protocol.HeartbeatReply{Acks: s.node.liveness.RecordRows(call.Rows)})
+	return nil
 }
 
 // getRegistrations serves any enrolled key, since registrations follow from the public log.

@@ -39,6 +39,8 @@ type Session struct {
 	client  *ingress.Client
 	queries *rate.Limiter
 	names   *names.Session
+	// columnRows is nil before the first HeartbeatColumn.
+	columnRows *rate.Limiter
 }
 
 // NewSession returns the Session of a client that has proved key, which is zero if it is anonymous.
@@ -87,6 +89,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return nil
 	case *protocol.Sync:
 		return s.syncNames(call.Payload, reply)
+	case *protocol.HeartbeatColumn:
+		return s.recordColumn(call, reply)
 	}
 	if !s.queries.AllowN(time.Time{}.Add(n.scheduler.Now()), 1) {
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)

@@ -57,6 +57,8 @@ func (n refusingNetwork) Dial(_ string, _ ed25519.PrivateKey, _ *transport.Hedge
 	return refusedSocket{}
 }
 
+func (refusingNetwork) SendDatagram(*sched.Scope, string, []byte, func([]byte)) {}
+
 type refusedSocket struct{ peers.Socket }
 
 func (refusedSocket) Close() {}

@@ -28,6 +28,8 @@ type Client struct {
 	IsCutOff bool
 	// ClockOffset is added to its wall clock.
 	ClockOffset time.Duration
+	// DatagramCount counts those that it has sent.
+	DatagramCount int
 
 	cluster    *Cluster
 	datacenter string

@@ -33,6 +33,8 @@ type Options struct {
 
 // A Cluster is the genesis members, any that join later, and their clients.
 type Cluster struct {
+	// DropsDatagrams makes the network lose all UDP traffic.
+	DropsDatagrams bool
 	// HasBadlySignedRequests clears liar.Plan.HasMalformedRequests in later calls of Lie.
 	HasBadlySignedRequests bool
 

@@ -1,0 +1,239 @@
+package heartbeat
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A round has up to three paths, of which only the first is used while it works. See journal/heartbeat-paths.md.
+//
+//  1. The forwarder: a relay, or a replica if the host knows no relay.
+//  2. Datagrams to the members whose acknowledgements the forwarder has not returned.
+//  3. After fallbackDelay without a delivery on those paths, a member that neither has reached forwards the round too.
+//
+// So an outage of some members, or a mark, makes no host dial a member that is running.
+
+const (
+	// ForwarderTimeout is the time from the start of a round to its datagrams, unless the forwarder answers before.
+	ForwarderTimeout = batchDelay + ackTimeout + 400*time.Millisecond
+	// datagramTimeout is the wait for the answers to datagrams.
+	datagramTimeout = MaxAckDelay - ForwarderTimeout
+	// fallbackDelay lets two forwarders fail, and leaves time for six members before Timeout.
+	fallbackDelay = 2*Interval - maxClockError
+	// MaxPromptRetries is the number of consecutive failures that are retried after retryDelay. Even with a timeout
+	// each, that covers most of Timeout. A longer run is an outage, in which the rate returns to the usual one.
+	MaxPromptRetries = 8
+	retryDelay       = Interval / 8
+	// rankLifetime bounds how long heartbeats keep a connection to a replica that is not the preferred one.
+	rankLifetime = 10 * time.Minute
+)
+
+// A Cluster carries the rounds of a Sender. No method calls its callback before it has returned.
+type Cluster interface {
+	GetHostKey() ed25519.PrivateKey
+	GetMembership() *schema.Membership
+	// HasRelays reports whether ForwardHeartbeat uses a relay.
+	HasRelays() bool
+	// ForwardHeartbeat sends call to the preferred relay, or else to the replica that is preferred after rank others. It calls
+	// done once, with nil after a failure. Demote makes later calls avoid the relay that was asked first, if any.
+	ForwardHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank int, done func(*protocol.HeartbeatReply)) (demote func())
+	// SendHeartbeat sends call to member. It calls done once, with nil after a failure.
+	SendHeartbeat(scope *sched.Scope, member *schema.Member, call *protocol.Heartbeat, done func(*protocol.HeartbeatReply))
+	// SendDatagram sends payload to address, and passes the first answer to receive, unless scope is cancelled before.
+	SendDatagram(scope *sched.Scope, address string, payload []byte, receive func(answer []byte))
+}
+
+// A Sender keeps one incarnation from being marked down. It runs on the loop of Scheduler.
+type Sender struct {
+	Scheduler sched.Scheduler
+	Cluster   Cluster
+	Signer    *Signer
+	ID        schema.IncarnationID
+	Index     uint32
+
+	scope        *sched.Scope
+	failureCount int
+	// isRedating is set during a round that directly follows one which has only learned the members' clocks.
+	isRedating bool
+	// rank stays at a replica that has delivered, so that two liars delay only one heartbeat in rankLifetime.
+	rank       int
+	rankExpiry time.Duration
+	// fallbackAt is the time from which rounds also take the third path. Its candidates are the unreached members
+	// of the last round. Failed ones come last, so that a relay cannot steer every round to a liar.
+	fallbackAt        time.Duration
+	unreached, failed []schema.MemberID
+}
+
+// Start sends heartbeats from delay on, until scope is cancelled.
+func (s *Sender) Start(scope *sched.Scope, delay time.Duration) {
+	s.scope, s.fallbackAt = scope, s.Scheduler.Now()+fallbackDelay
+	scope.After(delay, s.startRound)
+}
+
+// A delivery is a Round in progress.
+type delivery struct {
+	*Sender
+	*Round
+	scope *sched.Scope
+	// There is a Tally for each path.
+	forwarded, direct, fallback Tally
+	// reached holds the members that have answered the forwarder or a datagram. The latter needs no valid acknowledgement.
+	reached memberSet
+	// fallbackMember is 0 without the third path.
+	fallbackMember schema.MemberID
+	demote         func()
+	// pendingCount counts the paths that may still return acknowledgements.
+	pendingCount     int
+	hasSentDatagrams bool
+}
+
+func (s *Sender) startRound() {
+	now := s.Scheduler.Now()
+	if now > s.rankExpiry {
+		s.rank = 0
+	}
+	d := &delivery{Sender: s, Round: s.Signer.CreateRound(now, s.Cluster.GetHostKey(), s.Cluster.GetMembership(), s.ID, s.Index), scope: s.scope.NewChild(), pendingCount: 2}
+	d.scope.OnCancel(d.finishRound)
+	d.scope.After(ForwarderTimeout, func() {
+		d.scope.After(now+MaxAckDelay-s.Scheduler.Now(), d.scope.Close)
+		d.sendDatagrams()
+	})
+	if member := s.chooseFallback(now, d.membership); member != nil {
+		d.fallbackMember, d.pendingCount = member.ID, d.pendingCount+1
+		s.Cluster.SendHeartbeat(d.scope, member, d.Call, func(reply *protocol.HeartbeatReply) {
+			d.fallback = d.checkReply(reply)
+			d.endPath()
+		})
+	}
+	d.demote = s.Cluster.ForwardHeartbeat(d.scope, d.Call, s.rank, func(reply *protocol.HeartbeatReply) {
+		d.forwarded = d.checkReply(reply)
+		d.reached |= d.forwarded.answered
+		d.endPath()
+		d.sendDatagrams()
+	})
+}
+
+// chooseFallback returns the member of the third path, or nil. The index spreads the hosts over the candidates.
+func (s *Sender) chooseFallback(now time.Duration, membership *schema.Membership) *schema.Member {
+	if now < s.fallbackAt || len(s.unreached) == 0 || !s.Cluster.HasRelays() {
+		return nil
+	}
+	first := int(s.Index) % len(s.unreached)
+	// failed is in the order of the last failures, and lacks the members that have not failed.
+	return membership.ByID(slices.MinFunc(slices.Concat(s.unreached[first:], s.unreached[:first]), func(a, b schema.MemberID) int {
+		return slices.Index(s.failed, a) - slices.Index(s.failed, b)
+	}))
+}
+
+func (d *delivery) checkReply(reply *protocol.HeartbeatReply) Tally {
+	if reply == nil || d.scope.Err() != nil {
+		return Tally{}
+	}
+	return d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), 0, reply.Acks)
+}
+
+// isDeliveredWithoutFallback reports whether the first two paths have sufficed.
+func (d *delivery) isDeliveredWithoutFallback() bool {
+	return d.GetResult(d.forwarded.merge(d.direct)).IsDelivered
+}
+
+func (d *delivery) hasReachedAll() bool { return d.reached == 1<<len(d.membership.Members)-1 }
+
+func (d *delivery) endPath() {
+	if d.pendingCount--; d.pendingCount == 0 || d.isDeliveredWithoutFallback() {
+		d.scope.Close()
+	}
+}
+
+func (d *delivery) sendDatagrams() {
+	if d.hasSentDatagrams || d.scope.Err() != nil {
+		return
+	}
+	if d.hasSentDatagrams = true; d.hasReachedAll() {
+		d.endPath()
+		return
+	}
+	scope := d.scope.WithTimeout(datagramTimeout)
+	scope.OnCancel(d.endPath)
+	for position := range d.membership.Members {
+		if !d.reached.contains(position) {
+			d.sendDatagram(scope, position)
+		}
+	}
+}
+
+// sendDatagram sends the rows of the member at position. A relay knows those, so only the random Round shows who answers.
+func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
+	column := Column{Round: uint64(DrawClock(d.Signer.random))}
+	firstRow := slices.IndexFunc(d.rows, func(row rowSource) bool { return row.memberPosition == position })
+	for row := firstRow; row < len(d.rows) && d.rows[row].memberPosition == position; row++ {
+		column.Rows = append(column.Rows, d.Call.Rows[row].Row)
+	}
+	d.Cluster.SendDatagram(scope, d.membership.Members[position].Address, wire.Marshal(&column), func(payload []byte) {
+		var answer ColumnAcks
+		if wire.Unmarshal(payload, &answer) != nil || answer.Round != column.Round || len(answer.Acks) != len(column.Rows) {
+			return
+		}
+		d.direct, d.reached = d.direct.merge(d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)), d.reached|1<<position
+		if d.hasReachedAll() || d.isDeliveredWithoutFallback() {
+			scope.Close()
+		}
+	})
+}
+
+// finishRound runs once, at the end of the round's scope.
+func (d *delivery) finishRound() {
+	if d.Sender.scope.Err() != nil {
+		return
+	}
+	result := d.GetResult(d.forwarded.merge(d.direct).merge(d.fallback))
+	if d.isRedating = result.IsRedated && !d.isRedating; d.isRedating {
+		d.Sender.scope.After(0, d.startRound)
+		return
+	}
+	d.updateForwarder(result)
+	d.updateFallback()
+	nextAt := d.createdAt + Interval
+	if result.IsDelivered {
+		d.failureCount = 0
+	} else if d.failureCount++; d.failureCount <= MaxPromptRetries {
+		nextAt = d.createdAt + retryDelay
+	}
+	d.Sender.scope.After(nextAt-d.Scheduler.Now(), d.startRound)
+}
+
+// updateForwarder demotes a relay only if another path has shown that a quorum answers, so an outage moves no host.
+func (d *delivery) updateForwarder(result Result) {
+	switch {
+	case !d.GetResult(d.forwarded).IsDelivered:
+		d.rank, d.rankExpiry = (d.rank+1)%len(d.membership.Members), d.createdAt+rankLifetime
+		if result.IsDelivered {
+			d.demote()
+		}
+	case d.failureCount > MaxPromptRetries: // The outage says nothing about the preferred replica.
+		d.rank = 0
+	}
+}
+
+func (d *delivery) updateFallback() {
+	if d.isDeliveredWithoutFallback() {
+		d.fallbackAt, d.unreached = d.createdAt+fallbackDelay, nil
+		return
+	}
+	d.unreached = nil
+	for position, member := range d.membership.Members {
+		if !d.reached.contains(position) {
+			d.unreached = append(d.unreached, member.ID)
+		}
+	}
+	if d.fallbackMember != 0 && !d.GetResult(d.fallback).IsDelivered {
+		d.failed = slices.DeleteFunc(d.failed, func(id schema.MemberID) bool { return id == d.fallbackMember || d.membership.ByID(id) == nil })
+		d.failed = append(d.failed, d.fallbackMember)
+	}
+}

@@ -1,0 +1,211 @@
+package heartbeat
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
+)
+
+const testID, testLatency = 7, 70 * time.Millisecond
+
+// A fakeCluster has seven members, with the IDs 1 to 7, and relays.
+type fakeCluster struct {
+	*sched.Virtual
+	hostKey    ed25519.PrivateKey
+	membership schema.Membership
+	keys       map[schema.MemberID]*Key
+	// liars acknowledge every row, and forward none. Stopped members answer nothing, and isMarked makes all acknowledge nothing.
+	liars, stopped, withoutDatagrams []schema.MemberID
+	isMarked                         bool
+	// selectRelayed, unless nil, returns the members to which the relay delivers a round. With nil the relay is silent.
+	selectRelayed func() []schema.MemberID
+
+	heardAt                   map[schema.MemberID]time.Duration
+	datagramTargets, dialed   []schema.MemberID
+	roundCount, demotionCount int
+}
+
+var allMembers = []schema.MemberID{1, 2, 3, 4, 5, 6, 7}
+
+func startSender(index uint32) *fakeCluster {
+	c := &fakeCluster{Virtual: new(sched.Virtual), hostKey: verifytest.DeriveKey("host"), keys: map[schema.MemberID]*Key{}, heardAt: map[schema.MemberID]time.Duration{}}
+	for _, id := range allMembers {
+		publicKey := schema.PublicKeyOf(verifytest.DeriveKey(fmt.Sprint(id)))
+		key, _ := NewKeyDeriver(schema.Hash{}, c.hostKey).DeriveKey(publicKey)
+		c.keys[id], c.membership.Members = &key, append(c.membership.Members, schema.Member{ID: id, SigningKey: publicKey, Address: fmt.Sprint(id)})
+	}
+	c.selectRelayed = func() []schema.MemberID { return allMembers }
+	sender := &Sender{Scheduler: c, Cluster: c, Signer: NewSigner(schema.Hash{}, rand.NewChaCha8([32]byte{})), ID: testID, Index: index}
+	sender.Start(sched.NewScope(c), time.Second)
+	c.RunFor(time.Minute)
+	return c
+}
+
+func (c *fakeCluster) GetHostKey() ed25519.PrivateKey    { return c.hostKey }
+func (c *fakeCluster) GetMembership() *schema.Membership { return &c.membership }
+func (*fakeCluster) HasRelays() bool                     { return true }
+
+func (c *fakeCluster) recordRow(member schema.MemberID, row *protocol.HeartbeatRow) protocol.HeartbeatAck {
+	if c.isMarked || slices.Contains(c.stopped, member) || !c.keys[member].VerifyRow(testID, row) {
+		return protocol.HeartbeatAck{}
+	}
+	clock := Clock(0).Add(c.Now())
+	if age, isCurrent := GetAge(row, clock); isCurrent {
+		c.heardAt[member] = c.Now() - age
+	}
+	return c.keys[member].CreateAck(testID, row, clock)
+}
+
+// forward calls done with the acknowledgements of members, or at the end of scope if members is nil.
+func (c *fakeCluster) forward(scope *sched.Scope, call *protocol.Heartbeat, members []schema.MemberID, done func(*protocol.HeartbeatReply)) {
+	remove := scope.OnCancel(func() { done(nil) })
+	if members == nil {
+		return
+	}
+	scope.After(batchDelay+ackTimeout+testLatency, func() {
+		reply := &protocol.HeartbeatReply{Acks: make([]protocol.HeartbeatAck, len(call.Rows))}
+		for position, row := range call.Rows {
+			if slices.Contains(members, row.Member) {
+				reply.Acks[position] = c.recordRow(row.Member, &row.Row)
+			}
+		}
+		remove()
+		done(reply)
+	})
+}
+
+func (c *fakeCluster) ForwardHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, _ int, done func(*protocol.HeartbeatReply)) func() {
+	c.roundCount++
+	c.forward(scope, call, c.selectRelayed(), done)
+	return func() { c.demotionCount++ }
+}
+
+func (c *fakeCluster) SendHeartbeat(scope *sched.Scope, member *schema.Member, call *protocol.Heartbeat, done func(*protocol.HeartbeatReply)) {
+	members := allMembers
+	if c.dialed = append(c.dialed, member.ID); slices.Contains(slices.Concat(c.liars, c.stopped), member.ID) {
+		members = nil
+	}
+	c.forward(scope, call, members, done)
+}
+
+func (c *fakeCluster) SendDatagram(scope *sched.Scope, address string, payload []byte, receive func([]byte)) {
+	member := schema.MemberID(address[0] - '0')
+	if c.datagramTargets = append(c.datagramTargets, member); slices.Contains(slices.Concat(c.withoutDatagrams, c.stopped), member) {
+		return
+	}
+	scope.After(testLatency, func() {
+		receive(AnswerDatagrams([]*Column{ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
+			return []protocol.HeartbeatAck{c.recordRow(member, &rows[0])}
+		})[0])
+	})
+}
+
+// requireHeard runs for five minutes, in which no quorum, liars included, may lack a row for maxSilence.
+func (c *fakeCluster) requireHeard(t *testing.T, maxSilence time.Duration) {
+	t.Helper()
+	for range 3000 {
+		c.RunFor(100 * time.Millisecond)
+		silent := slices.DeleteFunc(slices.Clone(allMembers), func(id schema.MemberID) bool {
+			return !slices.Contains(c.liars, id) && c.Now()-c.heardAt[id] < maxSilence
+		})
+		if len(silent) >= c.membership.Quorum() {
+			t.Fatalf("at %v the members %v have heard nothing for %v", c.Now(), silent, maxSilence)
+		}
+	}
+}
+
+func TestCorrectRelayIsTheOnlyPathWithTwoStoppedMembers(t *testing.T) {
+	c := startSender(0)
+	c.stopped, c.roundCount = allMembers[:2], 0
+	c.requireHeard(t, Interval+time.Second)
+	if len(c.datagramTargets)+len(c.dialed)+c.demotionCount > 0 || c.roundCount != 75 {
+		t.Errorf("%d rounds have datagrams to %v, calls to %v and %d demotions, expected 75 and none", c.roundCount, c.datagramTargets, c.dialed, c.demotionCount)
+	}
+}
+
+func TestDatagramsCompleteEveryRoundOfALyingRelay(t *testing.T) {
+	c, random := startSender(0), rand.New(rand.NewPCG(1, 2))
+	c.liars, c.roundCount = allMembers[:2], 0
+	c.selectRelayed = func() []schema.MemberID {
+		return [][]schema.MemberID{nil, {}, {1, 2, 3, 4}, {1, 2, 6, 7}, {5}}[random.IntN(5)]
+	}
+	c.requireHeard(t, Interval+MaxAckDelay)
+	if len(c.dialed) > 0 || c.roundCount != 75 || c.demotionCount != c.roundCount {
+		t.Errorf("%d rounds have calls to %v and %d demotions, expected 75, no call and 75", c.roundCount, c.dialed, c.demotionCount)
+	}
+}
+
+// The relay chooses the candidates of the third path, and the liars may answer datagrams where correct members cannot.
+func TestRelaysAndTwoLiarsCannotSilenceAHostWithoutDatagrams(t *testing.T) {
+	for seed := range uint32(100) {
+		c, random := startSender(seed), rand.New(rand.NewPCG(1, uint64(seed)))
+		drawMembers := func(count int) (members []schema.MemberID) {
+			for _, position := range random.Perm(7)[:count] {
+				members = append(members, allMembers[position])
+			}
+			return members
+		}
+		c.liars, c.withoutDatagrams = drawMembers(2), drawMembers(7-int(seed%3))
+		isIntermittent := seed%2 == 0
+		c.selectRelayed = func() []schema.MemberID {
+			if isIntermittent && random.IntN(6) == 0 {
+				return allMembers
+			}
+			return drawMembers(random.IntN(3))
+		}
+		c.requireHeard(t, Timeout-Interval)
+	}
+}
+
+func TestOutageOrMarkMakesNoHostDialARunningMemberOrLeaveItsRelay(t *testing.T) {
+	for name, startFault := range map[string]func(*fakeCluster){
+		"three members stop":        func(c *fakeCluster) { c.stopped = allMembers[:3] },
+		"the incarnation has ended": func(c *fakeCluster) { c.isMarked = true },
+	} {
+		c := startSender(0)
+		startFault(c)
+		c.roundCount = 0
+		c.RunFor(5 * time.Minute)
+		if slices.ContainsFunc(c.dialed, func(id schema.MemberID) bool { return !slices.Contains(c.stopped, id) }) || c.demotionCount > 0 || c.roundCount > 75+MaxPromptRetries {
+			t.Errorf("%s: %d rounds have calls to %v and %d demotions", name, c.roundCount, c.dialed, c.demotionCount)
+		}
+	}
+}
+
+func TestHostLeavesTheDirectPathsOnceItsRelayRecovers(t *testing.T) {
+	c := startSender(0)
+	c.withoutDatagrams, c.selectRelayed = allMembers, func() []schema.MemberID { return nil }
+	c.requireHeard(t, Timeout/2)
+	if len(slices.Compact(c.dialed)) != 1 {
+		t.Errorf("the host has called %v, expected one member", c.dialed)
+	}
+	c.selectRelayed = func() []schema.MemberID { return allMembers }
+	c.RunFor(2 * Interval)
+	c.dialed, c.datagramTargets = nil, nil
+	if c.requireHeard(t, Interval+time.Second); len(c.dialed)+len(c.datagramTargets) > 0 {
+		t.Errorf("the host still sends calls to %v and datagrams to %v", c.dialed, c.datagramTargets)
+	}
+}
+
+func FuzzAnswerIsShorterThanItsDatagram(f *testing.F) {
+	f.Add(wire.Marshal(&Column{Round: 1, Rows: make([]protocol.HeartbeatRow, maxRowsPerMember)}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if column := ParseDatagram(payload); column != nil {
+			answers := AnswerDatagrams([]*Column{column}, func(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
+				return make([]protocol.HeartbeatAck, len(rows))
+			})
+			if len(answers[0]) >= len(payload) || len(payload) >= MaxDatagramLength {
+				t.Errorf("a datagram of %d bytes has an answer of %d", len(payload), len(answers[0]))
+			}
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"fmt"
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+)
+
+// A connected socket accepts only an answer from the address that it has dialled.
+func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
+	cases := [][2]string{{"127.0.0.1", "127.0.0.1"}, {"0.0.0.0", "127.0.0.1"}}
+	if runtime.GOOS == "linux" {
+		cases = append(cases, [2]string{"0.0.0.0", "127.0.0.2"}, [2]string{"::", "127.0.0.2"})
+	}
+	for _, addresses := range cases {
+		socket := testutil.Must(listenForDatagrams(&net.UDPAddr{IP: net.ParseIP(addresses[0])}))
+		t.Cleanup(func() { _ = socket.Close() })
+		go answerDatagrams(socket, func(rows []protocol.HeartbeatRow) (acks []protocol.HeartbeatAck) {
+			for _, row := range rows {
+				acks = append(acks, protocol.HeartbeatAck{row[0]})
+			}
+			return acks
+		})
+		conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", fmt.Sprint(addresses[1], ":", socket.LocalAddr().(*net.UDPAddr).Port)))
+		t.Cleanup(func() { _ = conn.Close() })
+		testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		for _, payload := range [][]byte{{1}, make([]byte, 1000), wire.Marshal(&heartbeat.Column{Round: 5, Rows: []protocol.HeartbeatRow{{1}, {2}}})} {
+			testutil.Must(conn.Write(payload))
+		}
+		actual := make([]byte, heartbeat.MaxDatagramLength)
+		actual = actual[:testutil.Must(conn.Read(actual))]
+		if expected := wire.Marshal(&heartbeat.ColumnAcks{Round: 5, Acks: []protocol.HeartbeatAck{{1}, {2}}}); string(actual) != string(expected) {
+			t.Errorf("%v: the first answer is %x, expected %x", addresses, actual, expected)
+		}
+	}
+}

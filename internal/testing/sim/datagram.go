@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// SendDatagram implements host.Network.
+func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload []byte, receive func([]byte)) {
+	client, cluster := p.client, p.client.cluster
+	client.DatagramCount++
+	transmit := func(from, to *Machine, payload []byte, scheduler sched.Scheduler, deliver func()) {
+		if delay, isDelivered := cluster.Network.transmit(from, to, len(payload)); isDelivered && !client.IsCutOff && !cluster.DropsDatagrams {
+			scheduler.After(delay, deliver)
+		}
+	}
+	for _, replica := range cluster.Replicas {
+		if process := replica.process; replica.Address == address && process != nil {
+			transmit(&client.Machine, &replica.Machine, payload, process, func() {
+				for _, answer := range process.answerDatagram(schema.PublicKeyOf(client.Key), payload) {
+					transmit(&replica.Machine, &client.Machine, answer, p, func() {
+						if scope.Err() == nil {
+							receive(answer)
+						}
+					})
+				}
+			})
+			return
+		}
+	}
+}
+
+// answerDatagram returns no answer or one. The rows pass through a session of key, so that a liar's behaviours apply.
+func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte {
+	p.chargeMessage(len(payload))
+	return heartbeat.AnswerDatagrams([]*heartbeat.Column{heartbeat.ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) (acks []protocol.HeartbeatAck) {
+		session := p.inbox.NewSession(key, func(frame protocol.Frame) {
+			acks = make([]protocol.HeartbeatAck, len(rows))
+			if reply, isReply := frame.Message.(*protocol.HeartbeatReply); isReply {
+				acks = reply.Acks
+			}
+		})
+		session.Handle(protocol.Frame{CallID: 1, Message: &protocol.HeartbeatColumn{Rows: rows}})
+		session.Close()
+		return acks
+	})
+}
