@@ -17,9 +17,9 @@ func newRelayCommand() *cobra.Command {
 	var settings relay.Config
 	command := &cobra.Command{
 		Use:   "relay --listen ADDRESS",
-		Short: "Serve names to other hosts' resolvers, in place of the replicas",
+		Short: "Serve other hosts in place of the replicas",
 		Long: "A relay runs on an enrolled host and mirrors every name. If the host's group is granted the service\n" +
-			"_relay, it registers itself, and the hosts of its datacenter sync through it. They verify every\n" +
+			"_relay, it registers itself, and hosts send it their requests, syncs and reads. They verify every\n" +
 			"reply, so it need not be trusted. SIGINT and SIGTERM withdraw and stop it.",
 		Example: "  septet relay --listen :7750",
 		Args:    cobra.NoArgs,
@@ -32,7 +32,7 @@ func newRelayCommand() *cobra.Command {
 			})
 		},
 	}
-	command.Flags().StringVar(&settings.Listen, "listen", "", "`address` on which to serve resolvers")
+	command.Flags().StringVar(&settings.Listen, "listen", "", "`address` on which to serve hosts")
 	command.Flags().StringVar(&settings.StatusListen, "status-listen", "127.0.0.1:7751", "`address` of the health endpoints and metrics, or empty for none")
 	annotateFlags(command, allowEmptyAnnotation, "status-listen")
 	command.Flags().Func("advertise", "`IP:port` at which hosts reach the relay (default: that of --listen, or the IP that reaches the replicas)", func(text string) (err error) {

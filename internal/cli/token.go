@@ -27,7 +27,7 @@ func newTokenCreateCommand() *cobra.Command {
 		Use:   "create GROUP",
 		Short: "Create a token with which hosts join a group",
 		Long: "The token is a secret. It holds a private key, the genesis hash, a recent tree head and the\n" +
-			"members' addresses, and is never sent to a replica. It is printed unless --out is given.",
+			"addresses of members and relays, and is never sent to a replica. It is printed unless --out is given.",
 		Example: "  septet token create billing --uses 100 --lifetime 2h --out billing.token",
 		Args:    cobra.ExactArgs(1),
 	}, &signingFlags{role: operatorRole}, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, arguments []string) error {

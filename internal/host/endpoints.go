@@ -96,7 +96,7 @@ func (c endpointCluster) GetHostKey() ed25519.PrivateKey { return c.Submitter.Ge
 func (c endpointCluster) GetMembership() *schema.Membership { return c.Trust.GetChain().Latest() }
 
 func (c endpointCluster) ReadPage(scope *sched.Scope, call *protocol.GetRegistrations, done func(reconcile.Page, error)) {
-	peers.Call(c.Peers, scope, peers.Options{}, call, func(reply *protocol.RegistrationsReply) (reconcile.Page, error) {
+	peers.Call(c.Peers, scope, peers.Options{Route: peers.ViaRelays}, call, func(reply *protocol.RegistrationsReply) (reconcile.Page, error) {
 		if err := c.Reader.VerifyStateHead(&reply.Head, call.MinSize); err != nil {
 			return reconcile.Page{}, err
 		}

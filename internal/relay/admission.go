@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
@@ -43,7 +44,7 @@ type permit struct {
 // keyPermits are the permits of open connections with one key.
 type keyPermits struct {
 	key     schema.PublicKey
-	permits map[*permit]struct{}
+	permits []*permit
 }
 
 // A keyChecker is a *host.Upstream.
@@ -177,13 +178,13 @@ func (a *admission) indexPermit(p *permit, account schema.Hash) {
 	}
 	previous := a.permitsByAccount[account]
 	if previous == nil || previous.key != p.key {
-		a.permitsByAccount[account] = &keyPermits{p.key, map[*permit]struct{}{}}
+		a.permitsByAccount[account] = &keyPermits{key: p.key}
 	}
-	p.account, a.permitsByAccount[account].permits[p] = account, struct{}{}
+	p.account, a.permitsByAccount[account].permits = account, append(a.permitsByAccount[account].permits, p)
 	if previous == nil || previous.key == p.key {
 		return
 	}
-	for other := range previous.permits {
+	for _, other := range previous.permits {
 		other.mayBeRetired = true
 		if !a.enqueue(other) { // A source must not avoid the check by filling its queue.
 			other.admittedUntil = 0
@@ -193,7 +194,7 @@ func (a *admission) indexPermit(p *permit, account schema.Hash) {
 
 func (a *admission) unindexPermit(p *permit) {
 	if indexed := a.permitsByAccount[p.account]; indexed != nil {
-		delete(indexed.permits, p)
+		indexed.permits = slices.DeleteFunc(indexed.permits, func(other *permit) bool { return other == p })
 		if len(indexed.permits) == 0 {
 			delete(a.permitsByAccount, p.account)
 		}

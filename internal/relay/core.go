@@ -10,6 +10,7 @@ package relay
 
 import (
 	"io"
+	"net/netip"
 
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/trust"
@@ -21,10 +22,12 @@ import (
 
 // CoreConfig configures a Core.
 type CoreConfig struct {
-	// Host has IsRelay set and an epoch chain. The Core runs on its loop, for its lifetime.
+	// Host has IsRelay and SendHeartbeats set, and an epoch chain. The Core runs on its loop, for its lifetime.
 	Host *host.Host
 	// Entropy must be unpredictable in a process.
 	Entropy io.Reader
+	// GetAddress returns the address that a granted relay registers, given that of a replica. It runs off the loop.
+	GetAddress func(replicaAddress string) (netip.AddrPort, error)
 	// IsCongested and DeclinesHedge are those of names.ServerConfig.
 	IsCongested   func() bool
 	DeclinesHedge func(names.Hedge) bool
@@ -41,14 +44,17 @@ type Faults struct {
 
 // A Core serves hosts from its caches and its own calls to the replicas. Use it and its sessions only on the loop.
 type Core struct {
-	config     CoreConfig
-	host       *host.Host
-	names      *names.Relay
-	admission  *admission
-	heartbeats *heartbeat.Forwarder
+	config       CoreConfig
+	host         *host.Host
+	names        *names.Relay
+	admission    *admission
+	registration *registration
+	forwarder    *forwarder
+	reads        *readCache
+	heartbeats   *heartbeat.Forwarder
 }
 
-// NewCore returns a Core whose mirror starts to sync.
+// NewCore returns a Core whose mirror starts to sync, and that registers itself if its host is granted to.
 func NewCore(config CoreConfig) (_ *Core, err error) {
 	c, upstream := &Core{config: config, host: config.Host}, config.Host.NewUpstream()
 	if c.names, err = names.NewRelay(c.host.Scheduler, upstream, config.Entropy, config.IsCongested, config.DeclinesHedge); err != nil {
@@ -57,5 +63,10 @@ func NewCore(config CoreConfig) (_ *Core, err error) {
 	c.host.Trust.Losses.Subscribe(func(loss trust.Loss) { c.names.DropHead(loss.ContainsHead) })
 	c.admission = newAdmission(c.host.Scheduler, newKeyCheck(upstream, func() *schema.Head { return c.names.Status().Head }))
 	c.heartbeats = newHeartbeatForwarder(c.host)
+	c.forwarder, c.reads = newForwarder(c.host), newReadCache(c.host)
+	c.registration = &registration{host: c.host, scope: c.host.Lifetime.NewChild(), getAddress: config.GetAddress, findAddress: c.names.FindAddress}
+	c.registration.maintainEndpoint()
+	c.host.Submitter.MaintainEnrolment(c.host.Lifetime)
+	c.pollHead(0)
 	return c, nil
 }

@@ -48,10 +48,9 @@ type Config struct {
 
 // A process is one running relay.
 type process struct {
-	config       Config
-	client       *blocking.Client
-	loop         *sched.Loop
-	registration *registration
+	config Config
+	client *blocking.Client
+	loop   *sched.Loop
 	// service is nil until a replica or the state file has supplied the epoch chain.
 	service atomic.Pointer[service]
 }
@@ -80,25 +79,12 @@ func Run(ctx context.Context, config Config) error {
 	defer listener.Close()
 
 	p := &process{config: config, client: cluster, loop: cluster.GetLoop()}
-	p.registration = &registration{
-		client: cluster, logger: config.Logger, findAddress: p.findAddress,
-		advertised: cmp.Or(config.Advertise, netip.MustParseAddrPort(listener.Addr().String())),
-	}
 	config.Logger.Info("relay started", "listen", config.Listen, "status", config.StatusListen)
 	defer config.Logger.Info("relay stopped")
 	group, ctx := errgroup.WithContext(ctx)
-	// The relay serves until it has withdrawn its endpoint.
-	servingCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(servingCtx, cluster.Close) // stops the loop
-	group.Go(func() error {
-		defer stopServing()
-		p.registration.maintainEndpoint(ctx)
-		return nil
-	})
-	group.Go(func() error { return cluster.MaintainEnrolment(ctx) })
 	go p.maintainStateFile(ctx) // outside the group, since a hung volume must not delay the exit
 	group.Go(func() error { return p.serveStatus(ctx) })
-	group.Go(func() error { return p.serveHosts(servingCtx, listener) })
+	group.Go(func() error { return p.serveHosts(ctx, listener) })
 	return group.Wait()
 }
 
@@ -118,32 +104,30 @@ func (p *process) maintainStateFile(ctx context.Context) {
 	}
 }
 
-func (p *process) findAddress(name schema.InstanceName) (string, error) {
-	s := p.service.Load()
-	if s == nil {
-		return "", names.ErrNotFresh
-	}
-	return s.names.FindAddress(name)
-}
-
+// serveHosts serves until ctx is done and the relay has withdrawn its endpoint.
 func (p *process) serveHosts(ctx context.Context, listener net.Listener) (err error) {
 	p.awaitChain(ctx)
 	if ctx.Err() != nil || p.client.RunOnLoop(func() { err = p.startService(ctx, listener) }) != nil || err != nil {
 		return err
 	}
 	<-ctx.Done()
-	return p.service.Load().server.Close()
+	s := p.service.Load()
+	_ = blocking.AwaitError(context.WithoutCancel(ctx), p.client, func(_ *sched.Scope, done func(error)) { s.Withdraw(func() { done(nil) }) }) // The client is still open.
+	return s.server.Close()
 }
 
 // startService runs on the loop, so no session sees the service before it is complete.
 func (p *process) startService(ctx context.Context, listener net.Listener) (err error) {
-	s := &service{ctx: ctx, loop: p.loop}
+	s, advertised := &service{ctx: ctx, loop: p.loop}, cmp.Or(p.config.Advertise, netip.MustParseAddrPort(listener.Addr().String()))
 	var faults Faults
 	if p.config.NewFaults != nil {
 		faults = p.config.NewFaults(p.client.Core())
 	}
 	s.Core, err = NewCore(CoreConfig{
 		Host: p.client.Core(), Entropy: rand.Reader, Faults: faults,
+		GetAddress: func(replicaAddress string) (netip.AddrPort, error) {
+			return completeAddress(ctx, advertised, replicaAddress)
+		},
 		IsCongested:   func() bool { return s.server.IsCongested() },
 		DeclinesHedge: func(names.Hedge) bool { return s.server.DeclinesHedge(transport.Hedge{IsSync: true}) },
 	})
@@ -210,4 +194,18 @@ func (p *process) awaitChain(ctx context.Context) {
 		}
 		cancel()
 	}
+}
+
+// completeAddress replaces an unspecified IP address with the source address of the route to a replica. It sends no packet there.
+func completeAddress(ctx context.Context, address netip.AddrPort, replicaAddress string) (netip.AddrPort, error) {
+	ip := address.Addr().Unmap()
+	if ip.IsUnspecified() {
+		socket, err := new(net.Dialer).DialContext(ctx, "udp", replicaAddress)
+		if err != nil {
+			return address, fmt.Errorf("find the host's IP address, which --advertise can set: %w", err)
+		}
+		defer socket.Close()
+		ip = netip.MustParseAddrPort(socket.LocalAddr().String()).Addr()
+	}
+	return netip.AddrPortFrom(ip, address.Port()), nil
 }

@@ -1,17 +1,16 @@
 package relay
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
-	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/read"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -25,21 +24,23 @@ const (
 
 var errNotGranted = errors.New("the host's group is not granted service " + schema.RelayGrant)
 
-// A registration keeps a granted relay's endpoint in the log, where hosts discover it. The client's heartbeats remove that of a killed relay.
+// A registration keeps a granted relay's endpoint in the log, where hosts discover it. The host's heartbeats remove that of a killed relay.
 type registration struct {
-	client *blocking.Client
-	logger *slog.Logger
-	// advertised may have the unspecified IP address.
-	advertised netip.AddrPort
+	host *host.Host
+	// scope ends with the withdrawal.
+	scope *sched.Scope
+	// getAddress is CoreConfig.GetAddress.
+	getAddress func(replicaAddress string) (netip.AddrPort, error)
 	// findAddress reads the mirror. It returns "" for an absent name, and an error unless the mirror is fresh.
 	findAddress func(schema.InstanceName) (string, error)
 	// isListed says whether the mirror had the endpoint when it was last fresh.
-	isListed atomic.Bool
+	isListed bool
 
 	// name and address are those of the last request, and renewAt is zero until one has committed.
-	name    schema.InstanceName
-	address string
-	renewAt time.Time
+	name                   schema.InstanceName
+	address                string
+	renewAt, nextAttemptAt time.Duration
+	lastErr                error
 }
 
 // leaseTerms are what a replica says about the host's endpoint as a relay. Without the grant, name is zero.
@@ -48,71 +49,60 @@ type leaseTerms struct {
 	lifetime time.Duration
 }
 
-// maintainEndpoint registers the endpoint whenever it is missing or due, and withdraws it once ctx is done.
-func (r *registration) maintainEndpoint(ctx context.Context) {
-	ticker := time.NewTicker(registrationCheckInterval)
-	defer ticker.Stop()
-	var attemptedAt time.Time
-	var lastErr error
-	for {
-		select {
-		case <-ctx.Done():
-			r.withdrawEndpoint(context.WithoutCancel(ctx))
-			return
-		case <-ticker.C:
-		}
-		address, err := r.findAddress(r.name)
-		if err != nil {
-			continue
-		}
-		r.isListed.Store(address != "" && address == r.address)
-		if time.Since(attemptedAt) < registrationTimeout || r.isListed.Load() && time.Now().Before(r.renewAt) {
-			continue
-		}
-		attemptedAt = time.Now()
-		err = r.registerEndpoint(ctx)
-		if err == nil && !r.isListed.Load() {
-			r.logger.Info("relay registered", "name", r.name, "address", r.address)
-		} else if err != nil && ctx.Err() == nil && (lastErr == nil || err.Error() != lastErr.Error()) {
-			r.logger.Warn("cannot register the relay for discovery", "error", err)
-		}
-		lastErr = err
-	}
-}
-
-func (r *registration) registerEndpoint(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
-	defer cancel()
-	statuses, err := r.client.GetStatus(ctx)
+// maintainEndpoint registers the endpoint whenever it is missing or due.
+func (r *registration) maintainEndpoint() {
+	r.scope.After(registrationCheckInterval, r.maintainEndpoint)
+	address, err := r.findAddress(r.name)
 	if err != nil {
-		return err
-	}
-	terms, member, err := findAgreedTerms(statuses, r.client.Chain().Latest().MaxFaulty())
-	if err != nil {
-		return err
-	}
-	address, err := completeAddress(ctx, r.advertised, member.Address)
-	if err != nil {
-		return err
-	}
-	r.name, r.address = terms.name, address.String()
-	_, err = r.client.ChangeInstance(ctx, &schema.Register{Name: r.name, Address: r.address})
-	if err == nil {
-		r.renewAt = time.Now().Add(terms.lifetime / leaseRenewalCount)
-	}
-	return err
-}
-
-func (r *registration) withdrawEndpoint(ctx context.Context) {
-	if r.address == "" {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
-	defer cancel()
-	_, err := r.client.ChangeInstance(ctx, &schema.Deregister{Name: r.name})
-	if err != nil {
-		r.logger.Warn("cannot withdraw the relay's endpoint", "name", r.name, "error", err)
+	now := r.host.Now()
+	if r.isListed = address != "" && address == r.address; now < r.nextAttemptAt || r.isListed && now < r.renewAt {
+		return
 	}
+	r.nextAttemptAt = now + registrationTimeout
+	scope, wasListed := r.scope.WithTimeout(registrationTimeout), r.isListed
+	r.registerEndpoint(scope, env.CloseBefore(scope, func(_ *submit.Result, err error) {
+		if err == nil && !wasListed {
+			r.host.Logger.Info("relay registered", "name", r.name, "address", r.address)
+		} else if err != nil && r.scope.Err() == nil && (r.lastErr == nil || err.Error() != r.lastErr.Error()) {
+			r.host.Logger.Warn("cannot register the relay for discovery", "error", err)
+		}
+		r.lastErr = err
+	}))
+}
+
+func (r *registration) registerEndpoint(scope *sched.Scope, done func(*submit.Result, error)) {
+	r.host.Reader.GetStatus(scope, env.Then(done, func(statuses []read.MemberStatus) {
+		terms, member, err := findAgreedTerms(statuses, r.host.Trust.GetChain().Latest().MaxFaulty())
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		env.Compute(r.host.Env, sched.Urgent, func() (netip.AddrPort, error) { return r.getAddress(member.Address) }, env.Then(done, func(address netip.AddrPort) {
+			r.name, r.address = terms.name, address.String()
+			r.host.ChangeInstance(scope, &schema.Register{Name: r.name, Address: r.address}, env.Then(done, func(result *submit.Result) {
+				r.renewAt = r.host.Now() + terms.lifetime/leaseRenewalCount
+				done(result, nil)
+			}))
+		}))
+	}))
+}
+
+// Withdraw removes the relay's endpoint for good, and calls done within registrationTimeout. The Core goes on serving.
+func (c *Core) Withdraw(done func()) {
+	r := c.registration
+	if r.scope.Close(); r.address == "" {
+		done()
+		return
+	}
+	scope := r.host.Lifetime.WithTimeout(registrationTimeout)
+	r.host.ChangeInstance(scope, &schema.Deregister{Name: r.name}, env.CloseBefore(scope, func(_ *submit.Result, err error) {
+		if err != nil {
+			r.host.Logger.Warn("cannot withdraw the relay's endpoint", "name", r.name, "error", err)
+		}
+		done()
+	}))
 }
 
 // findAgreedTerms returns the terms that more than maxFaulty members report, and one of those members.
@@ -133,18 +123,4 @@ func findAgreedTerms(statuses []read.MemberStatus, maxFaulty int) (leaseTerms, *
 		return terms, &reply.Member, nil
 	}
 	return leaseTerms{}, nil, fmt.Errorf("fewer than %d replicas agree on the host's grant", maxFaulty+1)
-}
-
-// completeAddress replaces an unspecified IP address with the source address of the route to a replica. It sends no packet there.
-func completeAddress(ctx context.Context, address netip.AddrPort, replicaAddress string) (netip.AddrPort, error) {
-	ip := address.Addr().Unmap()
-	if ip.IsUnspecified() {
-		socket, err := new(net.Dialer).DialContext(ctx, "udp", replicaAddress)
-		if err != nil {
-			return address, fmt.Errorf("find the host's IP address, which --advertise can set: %w", err)
-		}
-		defer socket.Close()
-		ip = netip.MustParseAddrPort(socket.LocalAddr().String()).Addr()
-	}
-	return netip.AddrPortFrom(ip, address.Port()), nil
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,19 +39,39 @@ type Session struct {
 	permit  permit
 	// names is nil until the first sync of an admitted key.
 	names *names.Session
+	// requests is nil, or holds the unanswered ones by their call IDs.
+	requests map[uint64]*forwardedRequest
+	replies  *protocol.Packer
 }
 
 // NewSession returns the Session of conn. The caller must Close it.
 func (c *Core) NewSession(conn Conn) *Session {
-	return &Session{
+	s := &Session{
 		core: c, conn: conn, scope: c.host.Lifetime.NewChild(), queries: rate.NewLimiter(queryRate, queryBurst),
 		permit: permit{key: conn.PeerKey(), source: conn.GetAccount()},
+	}
+	s.replies = protocol.NewReplyPacker(c.host.Scheduler, func(frame protocol.Frame) { s.sendFrame(frame, fairshare.PriorityRequest) })
+	return s
+}
+
+func (s *Session) sendFrame(frame protocol.Frame, priority fairshare.Priority) {
+	if s.scope.Err() == nil { // A failed send closes the connection, which the host notices.
+		_ = s.conn.SendWithPriority(wire.Marshal(&frame), priority)
+	}
+}
+
+func (s *Session) forgetRequest(callID uint64) {
+	if delete(s.requests, callID); len(s.requests) == 0 {
+		s.requests = nil
 	}
 }
 
 // Close ends the calls of the Session.
 func (s *Session) Close() {
 	s.scope.Close()
+	for _, callID := range slices.Sorted(maps.Keys(s.requests)) {
+		s.core.forwarder.cancelRequest(s.requests[callID])
+	}
 	s.core.admission.closePermit(&s.permit)
 	if s.names != nil {
 		s.names.Close()
@@ -63,7 +85,7 @@ func GetPriority(call protocol.Message) fairshare.Priority {
 		return names.GetSyncPriority(call.Payload)
 	case *protocol.Heartbeat:
 		return fairshare.PriorityRefresh
-	case *protocol.RelayedSubmit, *protocol.Cancel:
+	case *protocol.RelayedSubmit, *protocol.Cancel, *protocol.Run:
 		return fairshare.PriorityRequest
 	default:
 		return fairshare.PriorityQuery
@@ -97,20 +119,25 @@ func (c *call) Reply(message protocol.Message) {
 }
 
 func (c *call) sendReply(message protocol.Message) {
-	if c.Scope.Err() == nil { // A failed send closes the connection, which the host notices.
-		_ = c.session.conn.SendWithPriority(wire.Marshal(&protocol.Frame{CallID: c.CallID, Message: message}), GetPriority(c.Message))
+	frame := protocol.Frame{CallID: c.CallID, Message: message}
+	if priority := GetPriority(c.Message); priority == fairshare.PriorityRequest {
+		c.session.replies.Send(frame)
+	} else {
+		c.session.sendFrame(frame, priority)
 	}
 }
 
 // Refuse replies with refusal, which is only the relay's word.
 func (c *call) Refuse(refusal *schema.Refusal) { c.Reply(&protocol.Refused{Refusal: *refusal}) }
 
-// Handle serves one call.
+// Handle serves one call, or those of a run.
 func (s *Session) Handle(frame protocol.Frame) {
-	if intercept := s.core.config.Intercept; intercept != nil {
-		intercept(s.permit.key, frame, s.handleCall)
-	} else {
-		s.handleCall(frame)
+	for _, call := range s.replies.UnpackCalls(frame) {
+		if intercept := s.core.config.Intercept; intercept != nil {
+			intercept(s.permit.key, call, s.handleCall)
+		} else {
+			s.handleCall(call)
+		}
 	}
 }
 
@@ -150,6 +177,16 @@ func (s *Session) dispatchCall(c *call) {
 		s.forwardHeartbeat(c, message)
 	case *protocol.GetChain:
 		c.Reply(s.core.buildChainReply(message))
+	case *protocol.RelayedSubmit:
+		s.core.forwarder.acceptRequest(c, message)
+	case *protocol.Cancel:
+		s.core.forwarder.cancelRequest(s.requests[c.CallID])
+	case *protocol.GetConsistency:
+		s.core.reads.serveConsistency(c, message)
+	case *protocol.GetReceipt:
+		s.serveEnrolled(c, func() { s.core.reads.serveReceipt(c, message) })
+	case *protocol.GetRegistrations:
+		s.serveEnrolled(c, func() { s.core.reads.serveRegistrations(c, message) })
 	default:
 		c.Refuse(schema.Refuse(schema.Malformed, "a relay does not serve %T", message))
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/httpserver"
 	"github.com/lomafreight/septet/internal/base/program"
-	"github.com/lomafreight/septet/internal/names"
 )
 
 // serveStatus serves the health endpoints and the metrics.
@@ -68,11 +67,6 @@ func (p *process) Collect(metrics chan<- prometheus.Metric) {
 		ready = 1
 	}
 	emit("ready", "Whether a quorum has confirmed the mirror's head in the last 5 seconds.", prometheus.GaugeValue, ready)
-	registered := 0.0
-	if p.registration.isListed.Load() {
-		registered = 1
-	}
-	emit("registered", "Whether the log lists this relay for its datacenter's hosts.", prometheus.GaugeValue, registered)
 	s := p.service.Load()
 	if s == nil {
 		return
@@ -83,15 +77,35 @@ func (p *process) Collect(metrics chan<- prometheus.Metric) {
 	counters := s.server.GetCounters()
 	emit("connections", "Open client connections.", prometheus.GaugeValue, float64(counters.ClientsOpen))
 	emit("outdated_connections", "Open connections of programs that the latest state version refuses.", prometheus.GaugeValue, float64(counters.OutdatedClientsOpen))
-	var stats names.ServerStats
-	var deniedCount uint64
-	if s.loop.Call(s.ctx, func() { stats, deniedCount = s.names.Stats(), s.admission.deniedCount }) != nil {
+	var stats Stats
+	if s.loop.Call(s.ctx, func() { stats = s.GetStats() }) != nil {
 		return
 	}
-	emit("syncs_total", "Syncs answered.", prometheus.CounterValue, float64(stats.Syncs))
-	emit("sync_refusals_total", "Syncs of admitted keys that were refused.", prometheus.CounterValue, float64(stats.Refusals))
-	emit("reply_bytes_total", "Bytes of sync replies.", prometheus.CounterValue, float64(stats.ReplyBytes))
-	emit("sync_interval_seconds", "Interval at which resolvers are asked to sync.", prometheus.GaugeValue, stats.RefreshInterval.Seconds())
-	emit("rounds_total", "Syncs with the replicas.", prometheus.CounterValue, float64(stats.Rounds))
-	emit("denied_keys_total", "Checks that found a client's key not to be enrolled.", prometheus.CounterValue, float64(deniedCount))
+	registered := 0.0
+	if stats.IsListed {
+		registered = 1
+	}
+	emit("registered", "Whether the log lists this relay for its datacenter's hosts.", prometheus.GaugeValue, registered)
+	emit("syncs_total", "Syncs answered.", prometheus.CounterValue, float64(stats.Names.Syncs))
+	emit("sync_refusals_total", "Syncs of admitted keys that were refused.", prometheus.CounterValue, float64(stats.Names.Refusals))
+	emit("reply_bytes_total", "Bytes of sync replies.", prometheus.CounterValue, float64(stats.Names.ReplyBytes))
+	emit("sync_interval_seconds", "Interval at which resolvers are asked to sync.", prometheus.GaugeValue, stats.Names.RefreshInterval.Seconds())
+	emit("rounds_total", "Syncs with the replicas.", prometheus.CounterValue, float64(stats.Names.Rounds))
+	emit("denied_keys_total", "Checks that found a client's key not to be enrolled.", prometheus.CounterValue, float64(stats.DeniedKeys))
+	emit("reads_total", "Calls for receipts, proofs and registrations.", prometheus.CounterValue, float64(stats.Reads.Calls))
+	emit("read_fetches_total", "Those of them that the cache did not serve.", prometheus.CounterValue, float64(stats.Reads.Fetches))
+	emit("requests_queued", "Requests that await their turn.", prometheus.GaugeValue, float64(stats.Requests.Queued))
+	emit("requests_in_flight", "Requests that await a replica's answer.", prometheus.GaugeValue, float64(stats.Requests.InFlight))
+	collectRequests(metrics, &stats.Requests)
+}
+
+func collectRequests(metrics chan<- prometheus.Metric, stats *ForwardingStats) {
+	outcomes := prometheus.NewDesc("septet_relay_requests_total", "Requests of hosts, by how they have ended.", []string{"outcome"}, nil)
+	for outcome, count := range map[string]uint64{
+		"committed": stats.Committed, "rejected": stats.Rejected, "cancelled": stats.Cancelled, "declined": stats.Declined,
+	} {
+		metrics <- prometheus.MustNewConstMetric(outcomes, prometheus.CounterValue, float64(count), outcome)
+	}
+	latency := prometheus.NewDesc("septet_relay_request_duration_seconds", "Time from the arrival of a request to its verified receipt.", nil, nil)
+	metrics <- prometheus.MustNewConstHistogram(latency, stats.Latency.Count(), stats.Latency.SumSeconds, stats.Latency.GetCumulativeCounts())
 }

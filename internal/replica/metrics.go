@@ -107,12 +107,7 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func convertHistogram(name, help string, durations *histogram.Histogram) prometheus.Metric {
-	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
-	for index, bound := range histogram.Bounds {
-		cumulativeCount += durations.Counts[index]
-		buckets[bound.Seconds()] = cumulativeCount
-	}
-	return prometheus.MustNewConstHistogram(prometheus.NewDesc(metricPrefix+name, help, nil, nil), durations.Count(), durations.SumSeconds, buckets)
+	return prometheus.MustNewConstHistogram(prometheus.NewDesc(metricPrefix+name, help, nil, nil), durations.Count(), durations.SumSeconds, durations.GetCumulativeCounts())
 }
 
 func toFloat(condition bool) float64 {

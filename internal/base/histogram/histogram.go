@@ -35,6 +35,16 @@ func (h *Histogram) Count() (count uint64) {
 	return count
 }
 
+// GetCumulativeCounts returns the number of durations up to each bound in seconds, as Prometheus expects it.
+func (h *Histogram) GetCumulativeCounts() map[float64]uint64 {
+	counts, cumulativeCount := map[float64]uint64{}, uint64(0)
+	for index, bound := range Bounds {
+		cumulativeCount += h.Counts[index]
+		counts[bound.Seconds()] = cumulativeCount
+	}
+	return counts
+}
+
 // Subtract returns the durations that were counted since the copy earlier was taken.
 func (h *Histogram) Subtract(earlier *Histogram) *Histogram {
 	difference := &Histogram{SumSeconds: h.SumSeconds - earlier.SumSeconds}

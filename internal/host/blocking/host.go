@@ -54,7 +54,12 @@ func (c *Client) Enroll(ctx context.Context, token *Token, host string) (*schema
 	if err := errors.Join(schema.ValidateLabel("host name", host), schema.ValidateLabel("datacenter", c.config.Datacenter)); err != nil {
 		return nil, err
 	}
-	if err := AwaitError(ctx, c, func(scope *sched.Scope, done func(error)) { c.core.Reader.CheckPinnedTree(scope, token.Tree, done) }); err != nil {
+	if err := AwaitError(ctx, c, func(scope *sched.Scope, done func(error)) {
+		if !c.core.Peers.HasRelays() {
+			c.core.Peers.RememberRelays(token.Relays)
+		}
+		c.core.Reader.CheckPinnedTree(scope, token.Tree, done)
+	}); err != nil {
 		return nil, fmt.Errorf("check the head that the token pins: %w", err)
 	}
 	operation := &schema.Enroll{Host: host, Datacenter: c.config.Datacenter, HostKey: schema.PublicKeyOf(hostKey)}

@@ -6,11 +6,17 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -18,7 +24,10 @@ import (
 const (
 	tokenPrefix         = "septet-token-"
 	tokenChecksumLength = 4
-	maxTokenLength      = 8 << 10
+	maxTokenLength      = 16 << 10
+	maxTokenRelays      = 16
+	// relayLookupTimeout bounds the search for a token's relays, without which it works too.
+	relayLookupTimeout = 2 * time.Second
 )
 
 // A Token lets new hosts enrol in a group. It is a secret, and is never sent to a replica.
@@ -29,6 +38,8 @@ type Token struct {
 	// it, so that signing keys which leaked after their epoch cannot present another history.
 	Tree     schema.Tree
 	Replicas []string
+	// Relays holds some of those that the log listed, so that a host enrols without a connection to a replica.
+	Relays []peers.Relay
 }
 
 // CreateToken logs a new token that enrols up to maxUses hosts in group during lifetime. The
@@ -40,7 +51,31 @@ func (c *Client) CreateToken(ctx context.Context, group string, lifetime time.Du
 	if err != nil {
 		return nil, err
 	}
-	return NewToken(key, c.Chain(), receipt.Head.Tree), nil
+	token := NewToken(key, c.Chain(), receipt.Head.Tree)
+	token.Relays = c.drawRelays(ctx)
+	return token, nil
+}
+
+// drawRelays returns a random choice of the log's relays, with equally many of each member's datacenter as far as possible.
+func (c *Client) drawRelays(ctx context.Context) (drawn []peers.Relay) {
+	ctx, cancel := context.WithTimeout(ctx, relayLookupTimeout)
+	defer cancel()
+	relaysByDatacenter := map[string][]peers.Relay{}
+	for _, member := range c.Chain().Latest().Members {
+		if answer, err := c.ResolveRecord(ctx, names.Query{Service: nametrie.GetRelayService(member.Datacenter), All: true}); err == nil {
+			relays := peers.ListRelays(member.Datacenter, answer.Endpoints)
+			rand.Shuffle(len(relays), reflect.Swapper(relays))
+			relaysByDatacenter[member.Datacenter] = relays
+		}
+	}
+	for rank := range maxTokenRelays {
+		for _, relays := range relaysByDatacenter {
+			if rank < len(relays) && len(drawn) < maxTokenRelays {
+				drawn = append(drawn, relays[rank])
+			}
+		}
+	}
+	return drawn
 }
 
 // NewToken returns the token for key, with the addresses of the chain's latest members.
@@ -66,6 +101,11 @@ func (t *tokenBody) Wire(c *wire.Codec) {
 	t.GenesisHash.Wire(c)
 	t.Tree.Wire(c)
 	wire.Strings(c, &t.Replicas, schema.MaxMembers, schema.MaxAddressLength)
+	hasRelays := len(t.Relays) > 0
+	wire.Extension(c, &hasRelays, func(c *wire.Codec, hasRelays *bool) {
+		wire.List(c, &t.Relays, maxTokenRelays)
+		*hasRelays = len(t.Relays) > 0
+	})
 }
 
 // Encode returns the token as one line of URL-safe text that ends with a checksum.
@@ -98,6 +138,9 @@ func ParseToken(text string) (*Token, error) {
 	token := new(Token)
 	if err := wire.Unmarshal(data[:bodyLength], (*tokenBody)(token)); err != nil {
 		return nil, invalid.MarkError(err)
+	}
+	if slices.ContainsFunc(token.Relays, func(relay peers.Relay) bool { return relay.Validate() != nil }) {
+		return nil, invalid.Errorf("token has an invalid relay")
 	}
 	return token, nil
 }

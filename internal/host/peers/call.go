@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
 )
 
 // Options vary a call. The zero value asks the primary replica, and others after a timeout.
@@ -18,6 +19,9 @@ type Options struct {
 	Route Route
 	// FallbackDelay, unless 0, is the time after which a call ViaRelays goes to the replicas too, whatever the relays claim.
 	FallbackDelay time.Duration
+	// WaitsAtRelays counts any refusal from the verification of a relay's reply as temporary. It is for a reply that
+	// correct relays cannot supply during an outage.
+	WaitsAtRelays bool
 	// IsRedundant sends a request to f+1 replicas, or two relays, at once.
 	IsRedundant bool
 	// HedgesEarly dials all replicas once f+1 handshakes are unanswered.
@@ -252,6 +256,9 @@ func (c *call) verifyReply(e *exchange) {
 func (c *call) finishAttempt(e *exchange, err error, mayBeForwarded bool) {
 	if mayBeForwarded {
 		c.unrefused = append(c.unrefused, e.attempt.Replica)
+	}
+	if refusal := GetRefusal(err); refusal != nil && e.err == nil && e.connection.IsRelay() && c.options.WaitsAtRelays {
+		err = protocol.RefuseFor(time.Second, schema.Unavailable, "%s", refusal.Reason)
 	}
 	e.attempt.Finish(e.connection.getCurrentMemberID(), err)
 	if c.relayed != nil {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/statefile"
 	"github.com/lomafreight/septet/internal/names"
@@ -21,6 +23,9 @@ const (
 	maxRelays = 8
 	// maxWatchedDatacenters bounds the relay lists that a host's syncs carry.
 	maxWatchedDatacenters = 4
+	// A connected relay that the log no longer lists stays for up to unlistedTimeout. After a long outage every lease has
+	// lapsed, and the whole fleet would otherwise turn to the replicas or to the first relay that registers.
+	unlistedTimeout, unlistedCheckInterval = 2 * time.Minute, 5 * time.Second
 )
 
 // A Relay is the address of a relay. Name is its host's, and selects the hosts that prefer it. An empty Name
@@ -67,6 +72,11 @@ type relaySet struct {
 	ranked, saved []Relay
 	// listed holds the log's relays for each watched datacenter whose list has arrived.
 	listed map[string][]Relay
+	// watched holds those datacenters and the others that are watched.
+	watched []string
+	// unlistedCheck is the timer of the next check, while a relay stays that the log has not listed since unlistedSince. Otherwise it is nil.
+	unlistedCheck *sched.Scope
+	unlistedSince time.Duration
 	// resolver is nil before AttachRelays, and writer without a Storage.
 	resolver *names.Resolver
 	writer   *statefile.Writer
@@ -222,6 +232,18 @@ func (s *Set) updateSyncTier() {
 	}
 }
 
+// ConnectToRelays dials the relays that get the host's next request, which then waits for no handshake.
+func (s *Set) ConnectToRelays() {
+	if !s.HasRelays() {
+		return
+	}
+	for rank, relay := range s.relays.caller.RankReplicas() {
+		if rank < relayConnectionCount {
+			relay.Connect()
+		}
+	}
+}
+
 // isPreferredRelay reports whether p is one of the relays that get the host's next request.
 func (s *Set) isPreferredRelay(p *Peer) bool {
 	if !slices.Contains(s.relays.peers, p) {
@@ -237,34 +259,53 @@ func (s *Set) AttachRelays(resolver *names.Resolver) error {
 	if !s.usesListedRelays() || schema.ValidateLabel("datacenter", s.config.Datacenter) != nil {
 		return nil
 	}
-	watched := []string{s.config.Datacenter}
-	var watchRelays func(datacenter string) error
-	watchRelays = func(datacenter string) error {
-		return resolver.WatchRelays(datacenter, func(endpoints []schema.Endpoint) {
-			if s.HasRelays() || len(endpoints) > 0 { // A fleet without relays needs only the local list.
-				for _, member := range s.config.Trust.GetChain().Latest().Members {
-					if !slices.Contains(watched, member.Datacenter) && len(watched) < maxWatchedDatacenters && watchRelays(member.Datacenter) == nil {
-						watched = append(watched, member.Datacenter)
-					}
-				}
-			}
-			s.observeRelayList(watched, datacenter, endpoints)
-		})
-	}
-	return watchRelays(s.config.Datacenter)
+	return s.watchRelays(s.config.Datacenter)
 }
 
-// observeRelayList takes the log's list for datacenter. A known relay stays until the list of its own datacenter has arrived.
-func (s *Set) observeRelayList(watched []string, datacenter string, endpoints []schema.Endpoint) {
+func (s *Set) watchRelays(datacenter string) error {
 	r := &s.relays
-	r.listed[datacenter] = ListRelays(datacenter, endpoints)
-	var relays []Relay
-	for _, name := range watched {
-		listed, hasArrived := r.listed[name]
-		if !hasArrived {
-			listed = slices.DeleteFunc(slices.Clone(r.ranked), func(relay Relay) bool { return cmp.Or(relay.Datacenter, s.config.Datacenter) != name })
+	err := r.resolver.WatchRelays(datacenter, func(endpoints []schema.Endpoint) {
+		r.listed[datacenter] = ListRelays(datacenter, endpoints)
+		for _, member := range s.config.Trust.GetChain().Latest().Members {
+			hasRelays := s.HasRelays() || len(endpoints) > 0 // A fleet without relays needs only the local list.
+			if hasRelays && !slices.Contains(r.watched, member.Datacenter) && len(r.watched) < maxWatchedDatacenters {
+				_ = s.watchRelays(member.Datacenter) // The next change of a list repeats it.
+			}
 		}
-		relays = append(relays, listed...)
+		s.useListedRelays()
+	})
+	if err == nil {
+		r.watched = append(r.watched, datacenter)
+	}
+	return err
+}
+
+// useListedRelays follows the log's lists. A known relay stays until the list of its own datacenter has arrived.
+func (s *Set) useListedRelays() {
+	r, now := &s.relays, s.env.Now()
+	if r.unlistedCheck == nil {
+		r.unlistedSince = now
+	} else {
+		r.unlistedCheck.Close()
+	}
+	var relays []Relay
+	for _, datacenter := range r.watched {
+		relays = append(relays, r.listed[datacenter]...)
+	}
+	hasUnlisted := false
+	for index, relay := range r.ranked {
+		datacenter := cmp.Or(relay.Datacenter, s.config.Datacenter)
+		switch _, hasArrived := r.listed[datacenter]; {
+		case slices.ContainsFunc(relays, func(listed Relay) bool { return listed.Address == relay.Address }):
+		case !hasArrived && slices.Contains(r.watched, datacenter):
+			relays = append(relays, relay)
+		case r.peers[index].getConnectionState() == calling.Connected && now < r.unlistedSince+unlistedTimeout:
+			relays, hasUnlisted = append(relays, relay), true
+		}
+	}
+	if r.unlistedCheck = nil; hasUnlisted {
+		r.unlistedCheck = s.env.Lifetime.NewChild()
+		r.unlistedCheck.After(unlistedCheckInterval, s.useListedRelays)
 	}
 	s.RememberRelays(relays)
 }

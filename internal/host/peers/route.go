@@ -19,8 +19,6 @@ const (
 	// The fallback delay is from relayStallTimeout to twice that if a relay claims to wait for the replicas. It exceeds
 	// the time in which they serve a whole fleet.
 	relayStallTimeout = 40 * time.Second
-	// maxRelayFailures relays that fail a call send it to the replicas at once. The third is of another datacenter.
-	maxRelayFailures = relayConnectionCount + 1
 	// After the replicas have served a call that the relays did not, calls go to both for twice as long as that has
 	// lasted, within these bounds.
 	minBypassDuration, maxBypassDuration = 10 * time.Second, 5 * time.Minute
@@ -73,7 +71,9 @@ type relayedCall struct {
 
 func (c *call) callRelays() {
 	relays, now := &c.set.relays, c.startedAt
-	r := &relayedCall{record: &relays.reads, policy: &calling.Call[*Peer]{Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: c.options.MinTimeout}}
+	r := &relayedCall{record: &relays.reads, policy: &calling.Call[*Peer]{
+		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: c.options.MinTimeout, KeepsConnections: true,
+	}}
 	if request, isSubmit := c.message.(*protocol.Submit); isSubmit {
 		r.record, r.submit = &relays.requests, &protocol.RelayedSubmit{Request: request.Request}
 		for word := range slices.Chunk(r.submit.Nonce[:], 8) {
@@ -137,7 +137,11 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 	case refusal != nil && refusal.Code.Temporary():
 		r.hasClaim = true
 	case !slices.Contains(r.failed, peer):
-		if r.failed = append(r.failed, peer); len(r.failed) >= min(maxRelayFailures, len(c.set.relays.peers)) {
+		maxFailures := relayConnectionCount
+		if peer.getConnectionState() != calling.Connected { // The next relay is of another datacenter.
+			maxFailures++
+		}
+		if r.failed = append(r.failed, peer); len(r.failed) >= min(maxFailures, len(c.set.relays.peers)) {
 			c.fallBackToReplicas()
 		}
 	}

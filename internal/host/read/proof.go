@@ -25,7 +25,7 @@ func (r *Reader) GetReceipt(scope *sched.Scope, index int64, done func(Entry, er
 		done(Entry{}, invalid.Errorf("index is %d, expected a non-negative value", index))
 		return
 	}
-	peers.Call(r.peers, scope, peers.Options{}, &protocol.GetReceipt{Index: index}, func(reply *protocol.Committed) (Entry, error) {
+	peers.Call(r.peers, scope, peers.Options{Route: peers.ViaRelays}, &protocol.GetReceipt{Index: index}, func(reply *protocol.Committed) (Entry, error) {
 		if reply.Receipt.Index != index {
 			return Entry{}, invalid.Errorf("receipt has index %d, expected %d", reply.Receipt.Index, index)
 		}
@@ -48,6 +48,7 @@ func (r *Reader) fetchConsistencyProof(scope *sched.Scope, options peers.Options
 		done(nil, verify.CheckConsistency(older, newer, nil))
 		return
 	}
+	options.Route = peers.ViaRelays
 	peers.Call(r.peers, scope, options, &protocol.GetConsistency{OldSize: older.Size, NewSize: newer.Size}, func(reply *protocol.ConsistencyReply) (schema.Proof, error) {
 		if err := verify.CheckConsistency(older, newer, reply.Proof); err != nil {
 			// The caller's trees may be at fault, so this counts as a refusal, not as a lie.

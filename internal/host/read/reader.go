@@ -1,4 +1,4 @@
-// Package read fetches the epoch chain, heads, receipts and proofs from the replicas.
+// Package read fetches the epoch chain, heads, receipts and proofs, through the relays or from the replicas.
 //
 // Invariants: no result is returned before package verify has accepted it, except for status reports.
 // A head dates a request only if it is recent, or if f+1 members cannot improve it.
@@ -22,6 +22,8 @@ const (
 	memberTimeout = 2 * time.Second
 	// pollGracePeriod is how long a poll of all members waits for a quorum after the first reply.
 	pollGracePeriod = 500 * time.Millisecond
+	// relayedHeadInterval is the time for which a larger head from the relays must suffice. Otherwise the members are polled.
+	relayedHeadInterval = 10 * time.Second
 )
 
 var errNoHead = &schema.Refusal{Code: schema.Unavailable, Reason: "no batch has committed yet"}
@@ -34,6 +36,9 @@ type Reader struct {
 	// validity is that of the requests that GetRecentHead dates.
 	validity  time.Duration
 	headCheck headCheck
+	// relayedSize is that of the last head that GetLargerHead has obtained without a poll, at relayedAt.
+	relayedSize int64
+	relayedAt   time.Duration
 }
 
 // New returns a Reader for a host whose requests can commit during validity.
@@ -66,8 +71,8 @@ func (r *Reader) GetHead(scope *sched.Scope, done func(*schema.Head, error)) {
 	r.GetChain(scope, env.Then(done, func(*verify.Chain) { r.GetLargerHead(scope, 0, done) }))
 }
 
-// GetLargerHead returns a head of more than size entries. Unless size is 0 it polls all members, because one could
-// supply a head that is larger and still old.
+// GetLargerHead returns a head of more than size entries. One peer could supply a head that is larger and still old.
+// So unless size is 0 it polls all members, if the host has no relays or their last head has not sufficed.
 func (r *Reader) GetLargerHead(scope *sched.Scope, size int64, done func(*schema.Head, error)) {
 	checkSize := func() error {
 		if head := r.trust.GetHead(); head == nil {
@@ -80,22 +85,33 @@ func (r *Reader) GetLargerHead(scope *sched.Scope, size int64, done func(*schema
 	fetchIfSmall := func(bool) {
 		r.fetchChainUnless(scope, checkSize() == nil, checkSize, env.ThenRun(done, func() { done(r.trust.GetHead(), nil) }))
 	}
-	if size > 0 {
-		r.pollMembers(scope, fetchIfSmall)
-	} else {
+	switch isRepeated := r.relayedSize > 0 && size >= r.relayedSize && r.env.Now() < r.relayedAt+relayedHeadInterval; {
+	case size == 0:
 		fetchIfSmall(false)
+	case isRepeated || !r.peers.HasRelays():
+		r.pollMembers(scope, fetchIfSmall)
+	default:
+		r.fetchChain(scope, peers.Options{Route: peers.ViaRelays}, checkSize, env.ThenRun(done, func() {
+			r.relayedSize, r.relayedAt = r.trust.GetHead().Size, r.env.Now()
+			done(r.trust.GetHead(), nil)
+		}))
 	}
+}
+
+// FetchHead extends the chain and the head from one replica, starting at the one with rank.
+func (r *Reader) FetchHead(scope *sched.Scope, rank int, done func(error)) {
+	r.fetchChain(scope, peers.Options{FirstRank: rank}, nil, done)
 }
 
 func (r *Reader) fetchChainUnless(scope *sched.Scope, isNeedless bool, check func() error, done func(error)) {
 	if isNeedless {
 		done(nil)
 	} else {
-		r.fetchChain(scope, peers.Options{}, check, done)
+		r.fetchChain(scope, peers.Options{Route: peers.ViaRelays}, check, done)
 	}
 }
 
-// fetchChain extends the chain and the head from one replica after another, until check, if it is not nil, accepts the result.
+// fetchChain extends the chain and the head from one peer after another, until check, if it is not nil, accepts the result.
 func (r *Reader) fetchChain(scope *sched.Scope, options peers.Options, check func() error, done func(error)) {
 	call := r.trust.NewChainCall()
 	peers.CallWithAccept(r.peers, scope, options, call, func(reply *protocol.ChainReply, done func(bool, error)) {

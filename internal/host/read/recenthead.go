@@ -14,6 +14,9 @@ import (
 // A request expires relative to the head that dates it, so a stale or lying replica could make it expire before
 // it is sent. This file makes the host sign only with a head that is recent, or that f+1 members cannot improve.
 
+// relayedFetchTimeout bounds one fetch of a recent head through relays.
+const relayedFetchTimeout = 2 * time.Minute
+
 var errOldHead = &schema.Refusal{Code: schema.Expired, Reason: "its latest head may be too old to date a request"}
 
 // An ageSample is the log's age at a time of the host's monotonic clock. Age does not gain on real time, so a later
@@ -78,6 +81,15 @@ func (r *Reader) recordFetch(isConfirmed bool) bool {
 	return false
 }
 
+// checkHeadIsAdvancing is checkHeadIsRecent, and also accepts a head that has kept pace since the last reply. After an outage
+// the log's age lags on every host, and they must not all ask f+1 members.
+func (r *Reader) checkHeadIsAdvancing() error {
+	if err := r.checkHeadIsRecent(); err != nil && !r.recordFetch(false) {
+		return err
+	}
+	return nil
+}
+
 // replaceOldHead returns the host's head once it may date a request.
 func (r *Reader) replaceOldHead(scope *sched.Scope, startedAt time.Duration, done func(*schema.Head, error)) {
 	if r.checkHeadIsRecent() == nil {
@@ -85,8 +97,15 @@ func (r *Reader) replaceOldHead(scope *sched.Scope, startedAt time.Duration, don
 		return
 	}
 	r.headCheck.fetch.Join(scope, func(done func(error)) {
-		fetchScope := r.env.Lifetime.WithTimeout(memberTimeout)
-		r.fetchChain(fetchScope, peers.Options{}, r.checkHeadIsRecent, func(err error) {
+		timeout, check := memberTimeout, r.checkHeadIsRecent
+		if r.peers.HasRelays() { // The call reaches the replicas before its deadline, so that must not be sooner than the caller's.
+			timeout, check = relayedFetchTimeout, r.checkHeadIsAdvancing
+			if remaining, hasDeadline := scope.GetRemainingTime(); hasDeadline {
+				timeout = min(timeout, max(remaining/2, memberTimeout))
+			}
+		}
+		fetchScope := r.env.Lifetime.WithTimeout(timeout)
+		r.fetchChain(fetchScope, peers.Options{Route: peers.ViaRelays, WaitsAtRelays: true}, check, func(err error) {
 			if fetchScope.Close(); err != nil && r.recordFetch(peers.IsRejected(err, errOldHead.Code)) {
 				err = nil
 			}

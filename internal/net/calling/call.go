@@ -39,6 +39,8 @@ type Call[K comparable] struct {
 	// for dialCost at over f of the call's replicas, the further attempts are minTimeout apart, as far as the budget allows.
 	// A Connecting replica may have completed its handshake, and be sending a long epoch chain.
 	AwaitsHandshake func(replica K) bool
+	// KeepsConnections subjects any call to the limit of f+1 connections, as a redundant one is.
+	KeepsConnections bool
 	// FirstRank makes the call start at a replica other than the primary.
 	FirstRank int
 
@@ -135,7 +137,7 @@ func (c *Call[K]) isFannedOut() bool { return c.IsRedundant && c.countPermanentR
 
 // isLimited reports whether the call is subject to the limit of f+1 connections.
 func (c *Call[K]) isLimited() bool {
-	return (c.IsRedundant || c.isUrgent() && c.MaxAttempts <= c.caller.maxFaulty+1) && c.countPermanentRefusals() == 0
+	return (c.IsRedundant || c.KeepsConnections || c.isUrgent() && c.MaxAttempts <= c.caller.maxFaulty+1) && c.countPermanentRefusals() == 0
 }
 
 func (c *Call[K]) countPermanentRefusals() (count int) {

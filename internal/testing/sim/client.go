@@ -30,6 +30,8 @@ type Client struct {
 	ClockOffset time.Duration
 	// DatagramCount counts those that it has sent.
 	DatagramCount int
+	// ReplicaDialCount counts the connections that its host logic has opened to replicas.
+	ReplicaDialCount int
 
 	cluster    *Cluster
 	datacenter string
@@ -50,13 +52,17 @@ func (c *Cluster) NewClientIn(datacenter string) *Client {
 	return c.StartClient(host.Config{Datacenter: datacenter})
 }
 
-// StartClient starts a process with config, whose environment it fills in. HostKey defaults to a new key, and Chain to the genesis.
+// StartClient starts a process with config, whose environment it fills in. HostKey defaults to a new key, Chain to the
+// genesis, and KnownRelays to all that have started.
 func (c *Cluster) StartClient(config host.Config) *Client {
 	if config.HostKey == nil {
 		config.HostKey = c.GenerateKey()
 	}
 	if config.Chain == nil {
 		config.Chain = testutil.Must(verify.NewChain(c.Genesis, c.Genesis.Hash()))
+	}
+	if config.KnownRelays == nil {
+		config.KnownRelays = c.listKnownRelays()
 	}
 	client := &Client{Key: config.HostKey, cluster: c, datacenter: config.Datacenter}
 	config.Scheduler, config.Network, config.Entropy = clientProcess{client}, clientProcess{client}, c.entropy

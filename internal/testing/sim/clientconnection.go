@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
-	"github.com/lomafreight/septet/internal/testing/liar"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -25,15 +25,44 @@ const (
 
 var errConnectionFailed = errors.New("connection was refused or reset")
 
-// A clientConnection is an ordered stream between a Client and one process. It implements peers.Socket.
+// A server is the process of a replica or a relay.
+type server interface {
+	sched.Scheduler
+	isRunning() bool
+	isCutOff() bool
+	runHandshake(done func())
+	chargeMessage(byteCount int)
+	// openSession passes each encoded reply to send.
+	openSession(clientKey schema.PublicKey, send func([]byte)) serverSession
+}
+
+// A serverSession is the end of a connection at a server that has proved key.
+type serverSession struct {
+	key    schema.PublicKey
+	handle func(protocol.Frame)
+	close  func()
+}
+
+func (*process) isCutOff() bool { return false }
+
+func (p *process) openSession(clientKey schema.PublicKey, send func([]byte)) serverSession {
+	replies := protocol.NewReplyPacker(p, func(frame protocol.Frame) { send(wire.Marshal(&frame)) })
+	session := p.inbox.NewSession(clientKey, replies.Send)
+	return serverSession{schema.PublicKeyOf(p.directory.SigningKey), func(frame protocol.Frame) {
+		for _, call := range replies.UnpackCalls(frame) {
+			session.Handle(call)
+		}
+	}, session.Close}
+}
+
+// A clientConnection is an ordered stream between a Client and one server. It implements peers.Socket.
 type clientConnection struct {
 	client  *Client
 	handler peers.Handler
-	replica *Replica
-	// process is nil if the replica was stopped at the dial. Session is nil until its side of the handshake has ended.
-	process *process
-	session *liar.Session
-	replies *protocol.Packer
+	machine *Machine
+	// process is nil if the machine had none at the dial. Session is zero until its side of the handshake has ended.
+	process server
+	session serverSession
 	// Frames arrive no earlier than these times, one for each direction.
 	callArrival, replyArrival time.Duration
 	isClosed                  bool
@@ -44,6 +73,12 @@ type clientConnection struct {
 // Dial implements peers.Network. It draws among the twins that share an address.
 func (p clientProcess) Dial(address string, hostKey ed25519.PrivateKey, _ *transport.Hedge, handler peers.Handler) peers.Socket {
 	cluster := p.client.cluster
+	if index := slices.IndexFunc(cluster.Relays, func(r *Relay) bool { return r.Address == address }); index >= 0 {
+		to := cluster.Relays[index]
+		to.DialCount++
+		return p.client.dialServer(&to.Client.Machine, relayServer{clientProcess{to.Client}, to.Core}, hostKey, handler)
+	}
+	p.client.ReplicaDialCount++
 	machines := slices.DeleteFunc(slices.Clone(cluster.Replicas), func(r *Replica) bool { return r.Address != address })
 	if len(machines) == 0 {
 		machines = []*Replica{new(Replica)}
@@ -52,7 +87,14 @@ func (p clientProcess) Dial(address string, hostKey ed25519.PrivateKey, _ *trans
 }
 
 func (c *Client) dialReplica(to *Replica, hostKey ed25519.PrivateKey, handler peers.Handler) *clientConnection {
-	connection := &clientConnection{client: c, handler: handler, replica: to, process: to.process, callArrival: c.cluster.Now()}
+	if to.process == nil {
+		return c.dialServer(&to.Machine, nil, hostKey, handler)
+	}
+	return c.dialServer(&to.Machine, to.process, hostKey, handler)
+}
+
+func (c *Client) dialServer(machine *Machine, process server, hostKey ed25519.PrivateKey, handler peers.Handler) *clientConnection {
+	connection := &clientConnection{client: c, handler: handler, machine: machine, process: process, callArrival: c.cluster.Now()}
 	for range helloFlightCount {
 		connection.callArrival += connection.drawDelay()
 	}
@@ -65,20 +107,18 @@ func (c *Client) dialReplica(to *Replica, hostKey ed25519.PrivateKey, handler pe
 
 func (c *clientConnection) openSession(clientKey schema.PublicKey) {
 	if !c.isClosed {
-		c.replies = protocol.NewReplyPacker(c.process, c.sendReply)
-		c.session = c.process.inbox.NewSession(clientKey, c.replies.Send)
-		peerKey := schema.PublicKeyOf(c.process.directory.SigningKey)
-		c.transmitReply(0, func() { c.handler.HandleOpen(peerKey) })
+		c.session = c.process.openSession(clientKey, c.sendReply)
+		c.transmitReply(0, func() { c.handler.HandleOpen(c.session.key) })
 	}
 }
 
 func (c *clientConnection) drawDelay() time.Duration {
-	return c.client.cluster.Network.drawDelayBetween(&c.client.Machine, &c.replica.Machine)
+	return c.client.cluster.Network.drawDelayBetween(&c.client.Machine, c.machine)
 }
 
 // watchProcesses resets the connection soon after either process has ended.
 func (c *clientConnection) watchProcesses() {
-	if !c.isClosed && c.process.isRunning() && !c.client.hasCrashed {
+	if !c.isClosed && c.process != nil && c.process.isRunning() && !c.client.hasCrashed {
 		c.client.cluster.After(handshakeInterval, c.watchProcesses)
 	} else {
 		c.resetConnection()
@@ -94,8 +134,8 @@ func (c *clientConnection) resetConnection() {
 
 // Close implements peers.Socket. The frames that have been sent still arrive.
 func (c *clientConnection) Close() {
-	if !c.isClosed && c.session != nil {
-		c.process.After(max(c.drawDelay(), c.callArrival-c.process.Now()), c.session.Close)
+	if !c.isClosed && c.session.close != nil {
+		c.process.After(max(c.drawDelay(), c.callArrival-c.process.Now()), c.session.close)
 	}
 	c.isClosed = true
 }
@@ -107,9 +147,7 @@ func (c *clientConnection) Send(payload []byte) error {
 	}
 	c.transmitCall(len(payload), func() {
 		c.process.chargeMessage(len(payload))
-		for _, call := range c.replies.UnpackCalls(*c.decodeFrame(payload)) {
-			c.session.Handle(call)
-		}
+		c.session.handle(*c.decodeFrame(payload))
 	})
 	return nil
 }
@@ -122,8 +160,7 @@ func (c *clientConnection) CountRetransmissions() int {
 	return 0
 }
 
-func (c *clientConnection) sendReply(frame protocol.Frame) {
-	encoded := wire.Marshal(&frame)
+func (c *clientConnection) sendReply(encoded []byte) {
 	c.process.chargeMessage(len(encoded))
 	c.transmitReply(len(encoded), func() { c.handler.HandleFrame(c.decodeFrame(encoded)) })
 }
@@ -132,13 +169,13 @@ func (c *clientConnection) transmitCall(byteCount int, deliver func()) {
 	if c.process == nil {
 		return
 	}
-	if c.hasLostCall = !c.transmitFrame(&c.client.Machine, &c.replica.Machine, byteCount, &c.callArrival); !c.hasLostCall {
+	if c.hasLostCall = !c.transmitFrame(&c.client.Machine, c.machine, byteCount, &c.callArrival); !c.hasLostCall {
 		c.process.After(c.callArrival-c.process.Now(), deliver)
 	}
 }
 
 func (c *clientConnection) transmitReply(byteCount int, deliver func()) {
-	if c.transmitFrame(&c.replica.Machine, &c.client.Machine, byteCount, &c.replyArrival) {
+	if c.transmitFrame(c.machine, &c.client.Machine, byteCount, &c.replyArrival) {
 		c.client.cluster.After(c.replyArrival-c.process.Now(), func() {
 			if !c.isClosed && !c.client.hasCrashed {
 				deliver()
@@ -154,7 +191,7 @@ func (c *clientConnection) transmitFrame(from, to *Machine, byteCount int, arriv
 		return false
 	}
 	delay, isDelivered := cluster.Network.transmit(from, to, byteCount)
-	*arrival, c.isCut = max(*arrival, cluster.Now()+delay), !isDelivered || c.client.IsCutOff
+	*arrival, c.isCut = max(*arrival, cluster.Now()+delay), !isDelivered || c.client.IsCutOff || c.process.isCutOff()
 	if c.isCut {
 		cluster.After(cutConnectionTimeout, c.resetConnection)
 	}

@@ -18,6 +18,7 @@ var errTimeout = errors.New("call timed out")
 // A directCaller is the handler of a connection on which a test calls one replica.
 type directCaller struct {
 	client     *Client
+	replica    *Replica
 	connection *clientConnection
 	isOpen     bool
 	// held frames await the end of the handshake.
@@ -34,7 +35,7 @@ func (c *Client) Call(to *Replica, message protocol.Message, done func(protocol.
 	}
 	d := c.callers[to]
 	if d == nil {
-		d = &directCaller{client: c, pending: map[uint64]func(protocol.Message, error){}}
+		d = &directCaller{client: c, replica: to, pending: map[uint64]func(protocol.Message, error){}}
 		c.callers[to], d.connection = d, c.dialReplica(to, c.Key, d)
 	}
 	d.lastID++
@@ -73,7 +74,7 @@ func (d *directCaller) HandleFrame(frame *protocol.Frame) {
 }
 
 func (d *directCaller) HandleClose(err error) {
-	delete(d.client.callers, d.connection.replica)
+	delete(d.client.callers, d.replica)
 	for _, id := range slices.Sorted(maps.Keys(d.pending)) {
 		d.finishCall(id, nil, err)
 	}

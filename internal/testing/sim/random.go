@@ -35,6 +35,7 @@ type randomRun struct {
 	identityHost  *IdentityHost
 	hostile       *Client
 	faultDuration time.Duration
+	relayCount    int
 	// faultProbability is the probability that a kind of fault is enabled.
 	faultProbability float64
 	// runbooks is empty in a history without an operator.
@@ -64,7 +65,10 @@ type randomRun struct {
 //  4. Liveness: five healthy replicas must finish every request and answer lookups, while the
 //     other two are stopped or go on lying.
 //  5. Convergence: all members return, and must reach the same log and finish any key ceremony.
-func RunRandom(seed uint64, log io.Writer) (err error) {
+func RunRandom(seed uint64, log io.Writer) error { return RunRandomWithRelays(seed, 0, log) }
+
+// RunRandomWithRelays is RunRandom for hosts with relayCount relays. Any of those may fail or lie from phase 2 on, and none is healed.
+func RunRandomWithRelays(seed uint64, relayCount int, log io.Writer) (err error) {
 	defer convertPanic(seed, &err)
 	options, duration := Options{Seed: seed, Log: log}, faultPhaseDuration
 	if seed%shortPeriodSeedInterval == 0 {
@@ -72,7 +76,7 @@ func RunRandom(seed uint64, log io.Writer) (err error) {
 		p.Retention, p.KeyRotationInterval, p.ShareRefreshInterval = shortPeriod, shortPeriod, shortPeriod
 		options.Parameters, duration = p, 2*shortPeriod
 	}
-	r := &randomRun{Cluster: New(options), faultDuration: duration, faultProbability: 0.5}
+	r := &randomRun{Cluster: New(options), faultDuration: duration, faultProbability: 0.5, relayCount: relayCount}
 	if seed%operatorSeedInterval == 0 {
 		r.faultDuration, r.faultProbability, r.runbooks = max(duration, 2*faultPhaseDuration), 0.1, runbooks
 	}
@@ -141,6 +145,9 @@ func (r *randomRun) finishBoot() error {
 		}
 		return !slices.ContainsFunc(r.Replicas, func(m *Replica) bool { return !m.IsServing() })
 	})
+	if err == nil && r.relayCount > 0 {
+		_, err = r.StartRelays(make([]int, r.relayCount)...)
+	}
 	if err == nil {
 		r.workload, err = r.StartWorkload(randomRequestInterval)
 	}
@@ -163,6 +170,9 @@ func (r *randomRun) runFaults() error {
 	}
 	if len(r.runbooks) > 0 {
 		r.startOperator()
+	}
+	if r.relayCount > 0 {
+		r.After(0, r.injectRelayFaults)
 	}
 	return r.injectFaults(r.faultDuration)
 }

@@ -42,6 +42,7 @@ type Cluster struct {
 	// AdminKeys holds three keys, of which two must approve.
 	AdminKeys []ed25519.PrivateKey
 	Replicas  []*Replica
+	Relays    []*Relay
 	Network   Network
 	// ClockOffset is added to every wall clock.
 	ClockOffset time.Duration

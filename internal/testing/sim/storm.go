@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -44,6 +45,12 @@ type Storm struct {
 	FaultDelay     time.Duration
 	// HostileBehaviours has one element for each further host, which misbehaves from FaultDelay on.
 	HostileBehaviours []string
+	// SiteDelay is the one-way delay between sites, or 0 for stormSiteDelay.
+	SiteDelay time.Duration
+	// RelaysPerSite, unless 0, puts the hosts behind relays. The first FaultyRelayCount, which take turns among the
+	// sites, have RelayBehaviours from FaultDelay on. Their work takes no processor time.
+	RelaysPerSite, FaultyRelayCount int
+	RelayBehaviours                 []string
 	// Log receives the replicas' logs. It may be nil.
 	Log io.Writer
 }
@@ -64,12 +71,17 @@ type StormResult struct {
 func (s Storm) Run() (*StormResult, error) {
 	c := New(Options{Seed: s.Seed, Sites: s.Sites, Log: s.Log})
 	c.HasBadlySignedRequests = true
-	c.Network.MinDelay, c.Network.MaxDelay, c.Network.SiteDelay = stormMinDelay, stormMaxDelay, stormSiteDelay
+	c.Network.MinDelay, c.Network.MaxDelay, c.Network.SiteDelay = stormMinDelay, stormMaxDelay, cmp.Or(s.SiteDelay, stormSiteDelay)
 	for _, replica := range c.Replicas {
 		replica.Start()
 	}
 	if err := c.WaitUntilServing(time.Minute, c.Replicas...); err != nil {
 		return nil, err
+	}
+	if s.RelaysPerSite > 0 {
+		if _, err := c.StartRelays(slices.Repeat(slices.Compact(slices.Sorted(slices.Values(s.Sites))), s.RelaysPerSite)...); err != nil {
+			return nil, err
+		}
 	}
 	keyCount := min(s.HostCount, maxKeyCount)
 	enrolled, err := c.enrollHosts(keyCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
@@ -81,7 +93,7 @@ func (s Storm) Run() (*StormResult, error) {
 		hosts[i] = enrolled[i%keyCount].cloneHost()
 	}
 	// Charging all handshakes at once would lengthen the leader's deadline for seconds.
-	if err := c.RunFor((helloFlightCount + 3) * (stormSiteDelay + stormMaxDelay)); err != nil {
+	if err := c.RunFor((helloFlightCount + 3) * (c.Network.SiteDelay + stormMaxDelay)); err != nil {
 		return nil, err
 	}
 	c.CoreCount = stormCoreCount
@@ -90,6 +102,9 @@ func (s Storm) Run() (*StormResult, error) {
 	}
 	c.After(warmUpDuration+s.FaultDelay, func() {
 		s.injectFault(c)
+		for _, faulty := range c.Relays[:s.FaultyRelayCount] {
+			faulty.Lie(s.RelayBehaviours...)
+		}
 		for i, behaviour := range s.HostileBehaviours {
 			enrolled[keyCount+i].startFlooding(behaviour)
 		}
@@ -119,10 +134,14 @@ func (c *Cluster) enrollHosts(count, siteCount int) ([]*Client, error) {
 	return hosts, c.RunUntil(time.Minute, "every host is enrolled", func() bool { return enrolledCount == count })
 }
 
-// cloneHost returns a client with the key, site and head of c, and f+1 connections of its own.
+// cloneHost returns a client with the key, site and head of c, and its own connections to f+1 replicas or to its relays.
 func (c *Client) cloneHost() *Client {
 	clone := c.cluster.StartClient(host.Config{HostKey: c.Key, Datacenter: c.datacenter, Chain: c.chain, Head: c.head})
 	clone.Site = c.Site
+	if clone.Peers.HasRelays() {
+		clone.Peers.ConnectToRelays()
+		return clone
+	}
 	for _, replica := range clone.Peers.RankReplicas()[:c.chain.Latest().MaxFaulty()+1] {
 		replica.Connect().Session.SyncChain(clone.Lifetime, func(error) {})
 	}

@@ -69,7 +69,18 @@ func (c *Cluster) WaitUntilServing(timeout time.Duration, replicas ...*Replica) 
 
 // StartWorkload enrols a host that makes a request every interval.
 func (c *Cluster) StartWorkload(interval time.Duration) (*Workload, error) {
-	w := &Workload{Client: c.StartClient(host.Config{KeepNamesFresh: true}), Interval: interval}
+	return c.startWorkloadOf(c.StartClient(host.Config{KeepNamesFresh: true}), interval)
+}
+
+// StartWorkloadIn is StartWorkload for a host in site, which discovers the relays.
+func (c *Cluster) StartWorkloadIn(site int, interval time.Duration) (*Workload, error) {
+	client := c.StartClient(host.Config{KeepNamesFresh: true, Datacenter: getDatacenterName(site)})
+	client.Site = site
+	return c.startWorkloadOf(client, interval)
+}
+
+func (c *Cluster) startWorkloadOf(client *Client, interval time.Duration) (*Workload, error) {
+	w := &Workload{Client: client, Interval: interval}
 	token := c.GenerateKey()
 	grant := schema.Grant{Services: []string{"*"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: 1 << 20, OperationsPerMinute: 1 << 20}
 	err := w.Administer(&schema.SetGroup{Group: "fleet", Grant: grant})

@@ -24,8 +24,9 @@ func main() {
 	failFast := flag.Bool("failfast", false, "start no seed after a failure")
 	verbose := flag.Bool("log", false, "print the faults, the replicas' logs and each failure in full")
 	isRecovery := flag.Bool("recovery", false, "run histories of data loss and admin recovery")
+	relayCount := flag.Int("relays", 0, "`number` of relays, any of which may fail or lie; not with -recovery")
 	flag.Parse()
-	runHistory := sim.RunRandom
+	runHistory := func(seed uint64, log io.Writer) error { return sim.RunRandomWithRelays(seed, *relayCount, log) }
 	if *isRecovery {
 		runHistory = sim.RunRecovery
 	}

@@ -1,0 +1,161 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/base/histogram"
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// maxBacklogBytes bounds the unanswered requests, each of which counts as requestOverhead bytes more. One
+	// account's half of it holds about 150,000.
+	maxBacklogBytes, requestOverhead = 256 << 20, 512
+	// maxLightLoad is the number of unanswered requests from which a relay declines hedges.
+	maxLightLoad = 256
+	// At a light load, a forwarded request continues for cancellationDelay after its host has cancelled it. Otherwise the
+	// results of the host's other relay would keep this one from noticing an entry replica that discards requests.
+	cancellationDelay = 2 * time.Second
+	// A cancelled removal or control request is still forwarded, for up to removalTimeout.
+	removalTimeout = 30 * time.Second
+)
+
+// A forwarder submits the requests of hosts as a busy host does its own. It checks no request, since a replica
+// charges each refusal to the host that the relay names.
+type forwarder struct {
+	host    *host.Host
+	window  *fairWindow[*forwardedRequest]
+	backlog fairshare.Budget[string]
+	stats   ForwardingStats
+}
+
+// ForwardingStats describes the requests of hosts.
+type ForwardingStats struct {
+	// Queued requests await their turn, and those InFlight a replica's answer.
+	Queued, InFlight int
+	// These count requests by how they have ended. A Declined one was a hedge, or exceeded its account's share.
+	Committed, Rejected, Cancelled, Declined uint64
+	// Latency is the time from the arrival to the reply of the Committed ones.
+	Latency histogram.Histogram
+}
+
+// A forwardedRequest is one host's call, from its arrival until its reply or its cancellation.
+type forwardedRequest struct {
+	call        *call
+	message     protocol.RelayedSubmit
+	account     string
+	arrivedAt   time.Duration
+	job         *job[*forwardedRequest]
+	scope       *sched.Scope
+	isCancelled bool
+}
+
+func newForwarder(h *host.Host) *forwarder {
+	f := &forwarder{host: h}
+	f.window = newFairWindow(h.Scheduler, submit.MaxRequestsInFlight, f.submitRequest)
+	return f
+}
+
+func (f *forwarder) getStats() ForwardingStats {
+	stats := f.stats
+	stats.Queued, stats.InFlight = f.window.queuedCount, f.window.runningCount
+	return stats
+}
+
+func (f *forwarder) isLoaded() bool {
+	return f.window.queuedCount+f.window.runningCount >= maxLightLoad
+}
+
+func (r *forwardedRequest) getCharge() int { return len(r.message.Request) + requestOverhead }
+
+// acceptRequest needs no enrolment, since a host enrols through it.
+func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
+	session := c.session
+	r := &forwardedRequest{
+		call: c, account: c.GetAccount(), arrivedAt: f.host.Now(),
+		message: protocol.RelayedSubmit{Host: c.Key, Nonce: message.Nonce, Request: message.Request},
+	}
+	switch {
+	case session.requests[c.CallID] != nil:
+		c.Refuse(schema.Refuse(schema.Malformed, "call %d is still pending", c.CallID))
+	case message.IsHedge && f.isLoaded():
+		f.stats.Declined++
+		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay takes no hedge with %d requests in progress", maxLightLoad))
+	case !f.backlog.Reserve(r.account, r.getCharge(), maxBacklogBytes):
+		f.stats.Declined++
+		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay has a backlog of %d requests, and the host's share is full", f.window.queuedCount))
+	default:
+		if session.requests == nil {
+			session.requests = map[uint64]*forwardedRequest{}
+		}
+		session.requests[c.CallID], r.scope, r.job = r, f.host.Lifetime.NewChild(), f.window.addJob(r.account, r)
+		c.Reply(&protocol.Accepted{})
+	}
+}
+
+// cancelRequest takes a request that its host no longer awaits, or nil.
+func (f *forwarder) cancelRequest(r *forwardedRequest) {
+	if r == nil {
+		return
+	}
+	f.stats.Cancelled++
+	r.isCancelled = true
+	r.call.session.forgetRequest(r.call.CallID)
+	switch request, err := schema.ParseRequest(r.message.Request); {
+	case err == nil && request.Operation.Priority() != schema.PriorityService:
+		r.scope.After(removalTimeout, func() { f.abortRequest(r) })
+	case r.job.isQueued() || f.isLoaded():
+		f.abortRequest(r)
+	default:
+		r.scope.After(cancellationDelay, r.scope.Close)
+	}
+}
+
+func (f *forwarder) abortRequest(r *forwardedRequest) {
+	if r.job.isQueued() {
+		f.releaseRequest(r)
+	} else {
+		r.scope.Close()
+	}
+}
+
+func (f *forwarder) releaseRequest(r *forwardedRequest) {
+	r.scope.Close()
+	f.window.removeJob(r.job)
+	f.backlog.Release(r.account, r.getCharge())
+}
+
+// finishRequest sends reply unless r is cancelled, and then increments counter.
+func (f *forwarder) finishRequest(r *forwardedRequest, reply protocol.Message, counter *uint64) {
+	f.releaseRequest(r)
+	if !r.isCancelled {
+		*counter++
+		r.call.session.forgetRequest(r.call.CallID)
+		r.call.Reply(reply)
+	}
+}
+
+func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
+	r, store, sentEpoch := started.value, f.host.Trust, f.host.Trust.GetChain().Epoch()
+	peers.Call(f.host.Peers, r.scope, peers.Options{IsRedundant: true}, &r.message, func(reply *protocol.Committed) (*protocol.Committed, error) {
+		return reply, submit.VerifyForwarded(store, sentEpoch, r.message.Request, reply)
+	}, func(reply *protocol.Committed, err error) {
+		switch rejection := f.host.Peers.GetRejection(err); {
+		case err == nil:
+			if !r.isCancelled {
+				f.stats.Latency.Observe(f.host.Now() - r.arrivedAt)
+			}
+			f.finishRequest(r, reply, &f.stats.Committed)
+		case rejection != nil:
+			f.finishRequest(r, rejection, &f.stats.Rejected)
+		default: // The host has cancelled it, or the relay stops and closes its connections.
+			f.releaseRequest(r)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"container/list"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+)
+
+// maxJobsPerTurn jobs of one account start together, so that requests which share a signature reach a replica together.
+const maxJobsPerTurn = 16
+
+// A fairWindow bounds the jobs that run at one time. Accounts take turns, and one may run as many jobs as the window
+// has free, so a host whose jobs never end leaves room for the others. The caller bounds the queued jobs.
+type fairWindow[T any] struct {
+	scheduler sched.Scheduler
+	capacity  int
+	// start takes a job that has entered the window. It must be removed when it has ended.
+	start func(*job[T])
+
+	accounts map[string]*windowAccount
+	// turns holds each *windowAccount with a queued job, except for those that await the end of one of their own.
+	turns                     list.List
+	queuedCount, runningCount int
+	filling                   sched.DeferredCall
+}
+
+type windowAccount struct {
+	name         string
+	queued       list.List
+	runningCount int
+	// turn is nil unless the account is in turns.
+	turn *list.Element
+}
+
+// A job is queued while it has an element, and otherwise runs until its account is nil.
+type job[T any] struct {
+	value   T
+	account *windowAccount
+	element *list.Element
+}
+
+func (j *job[T]) isQueued() bool { return j.element != nil }
+
+func newFairWindow[T any](scheduler sched.Scheduler, capacity int, start func(*job[T])) *fairWindow[T] {
+	return &fairWindow[T]{scheduler: scheduler, capacity: capacity, start: start, accounts: map[string]*windowAccount{}}
+}
+
+// addJob queues value. It starts after the callbacks that are already queued, at the earliest.
+func (w *fairWindow[T]) addJob(accountName string, value T) *job[T] {
+	account := w.accounts[accountName]
+	if account == nil {
+		account = &windowAccount{name: accountName}
+		w.accounts[accountName] = account
+	}
+	added := &job[T]{value: value, account: account}
+	added.element = account.queued.PushBack(added)
+	w.queuedCount++
+	w.updateAccount(account)
+	return added
+}
+
+// removeJob ends a queued or running job. Later calls have no effect.
+func (w *fairWindow[T]) removeJob(removed *job[T]) {
+	account := removed.account
+	switch {
+	case account == nil:
+		return
+	case removed.isQueued():
+		account.queued.Remove(removed.element)
+		w.queuedCount--
+	default:
+		account.runningCount--
+		w.runningCount--
+	}
+	removed.account, removed.element = nil, nil
+	w.updateAccount(account)
+}
+
+func (w *fairWindow[T]) updateAccount(account *windowAccount) {
+	switch hasQueued := account.queued.Len() > 0; {
+	case hasQueued && account.turn == nil:
+		account.turn = w.turns.PushBack(account)
+	case !hasQueued && account.turn != nil:
+		w.turns.Remove(account.turn)
+		account.turn = nil
+	}
+	if account.queued.Len()+account.runningCount == 0 {
+		delete(w.accounts, account.name)
+	}
+	if w.turns.Len() > 0 && w.runningCount < w.capacity {
+		w.filling.Request(w.scheduler, w.fillWindow)
+	}
+}
+
+func (w *fairWindow[T]) fillWindow() {
+	var started []*job[T]
+	for w.turns.Len() > 0 && w.runningCount < w.capacity {
+		account := w.turns.Remove(w.turns.Front()).(*windowAccount)
+		account.turn = nil
+		mayStart := func() bool { return account.queued.Len() > 0 && account.runningCount < w.capacity-w.runningCount }
+		for count := 0; count < maxJobsPerTurn && mayStart(); count++ {
+			next := account.queued.Remove(account.queued.Front()).(*job[T])
+			next.element, started = nil, append(started, next)
+			account.runningCount++
+			w.queuedCount, w.runningCount = w.queuedCount-1, w.runningCount+1
+		}
+		if mayStart() {
+			account.turn = w.turns.PushBack(account)
+		}
+	}
+	for _, next := range started {
+		if next.account != nil {
+			w.start(next)
+		}
+	}
+}

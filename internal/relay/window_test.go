@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+)
+
+func TestOneAccountLeavesHalfOfTheWindow(t *testing.T) {
+	clock, countByAccount := new(sched.Virtual), map[string]int{}
+	window := newFairWindow(clock, 100, func(started *job[string]) { countByAccount[started.value]++ })
+	for range 1000 {
+		window.addJob("flooding", "flooding")
+	}
+	clock.RunFor(0)
+	window.addJob("quiet", "quiet")
+	clock.RunFor(0)
+	if countByAccount["flooding"] != 50 || countByAccount["quiet"] != 1 {
+		t.Errorf("started jobs are %v, expected 50 and 1", countByAccount)
+	}
+}
+
+func TestWindowStartsEachJobOnceAndInItsAccountsOrder(t *testing.T) {
+	const capacity = 8
+	clock, random := new(sched.Virtual), rand.New(rand.NewPCG(1, 2))
+	var queued, running []*job[int]
+	lastStarted := map[string]int{}
+	window := newFairWindow(clock, capacity, func(started *job[int]) {
+		index := slices.Index(queued, started)
+		if index < 0 || started.value <= lastStarted[started.account.name] || len(running) == capacity {
+			t.Fatalf("job %d starts after job %d, with %d running", started.value, lastStarted[started.account.name], len(running))
+		}
+		queued, running, lastStarted[started.account.name] = slices.Delete(queued, index, index+1), append(running, started), started.value
+	})
+	removeAny := func(jobs *[]*job[int]) {
+		if len(*jobs) > 0 {
+			index := random.IntN(len(*jobs))
+			window.removeJob((*jobs)[index])
+			window.removeJob((*jobs)[index])
+			*jobs = slices.Delete(*jobs, index, index+1)
+		}
+	}
+	for number := 1; number < 20000 || len(running) > 0; number++ {
+		switch choice := random.IntN(10); {
+		case number < 20000 && choice < 5:
+			queued = append(queued, window.addJob(fmt.Sprint(random.IntN(5)), number))
+		case choice == 5:
+			removeAny(&queued)
+		default:
+			removeAny(&running)
+		}
+		clock.RunFor(0)
+		if window.queuedCount != len(queued) || window.runningCount != len(running) || len(running) == 0 && len(queued) > 0 {
+			t.Fatalf("the window counts %d and %d jobs, expected %d queued and %d running", window.queuedCount, window.runningCount, len(queued), len(running))
+		}
+	}
+	if len(window.accounts)+window.turns.Len() > 0 {
+		t.Errorf("%d accounts and %d turns remain, expected none", len(window.accounts), window.turns.Len())
+	}
+}
