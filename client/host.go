@@ -58,6 +58,7 @@ func (c *Client) MaintainEnrolment(ctx context.Context) error {
 //	GenesisHash schema.Hash
 //	Tree        schema.Tree
 //	Replicas    []string
+//	Relays      []Relay // some of the log's, so that a host enrols without a connection to a replica
 //
 //	Encode() (string, error) // one line of URL-safe text that ends with a checksum
 //	String() string          // a description without the secret

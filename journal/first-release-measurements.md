@@ -120,7 +120,7 @@ it is harder than a restart. No request failed and no answer was wrong.
 |---|---|---|---|---|
 | 270 | the replicas | 98dabfb | 0 of 4,017,630 | 129 ms, 667 ms |
 | 3,600 | the replicas | 934af41 | 35% | 4.0 s, 12 s |
-| 3,600 | 48 [relays](../docs/names.md#relays) of one core | 98dabfb | 39% | 4.7 s, 10 s |
+| 3,600 | 48 [relays](../docs/relays.md) of one core | 98dabfb | 39% | 4.7 s, 10 s |
 
 At 3,600 changes a second each replica would have to send 95 MB/s, and the relays were saturated at
 14 MB/s each. Resolvers then fell back to the replicas, which starved the relays' own syncs. The second row

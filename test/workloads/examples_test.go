@@ -81,7 +81,7 @@ func TestConfigurationExamplesWorkAfterHostJoin(t *testing.T) {
 			}
 		})
 	}
-	combined.runScript(strings.ReplaceAll(harness.ReadManualBlock(t, "../../docs/names.md", "relays-config"), "/etc/septet/", "")+"septet config check").Expect(0, "10.1.0.21:7750")
+	combined.runScript(strings.ReplaceAll(harness.ReadManualBlock(t, "../../docs/relays.md", "relays-config"), "/etc/septet/", "")+"septet config check").Expect(0, "10.1.0.21:7750")
 }
 
 // waitForCertificates waits until expectedCount instances have certificates, and only reload commands fail.
