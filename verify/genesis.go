@@ -1,11 +1,11 @@
 package verify
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/crypto/edsig"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -40,7 +40,10 @@ func CheckApprovals(admins *schema.Admins, message []byte, approvals []schema.Ap
 	return nil
 }
 
+// verifier is shared by all chains, so that a process has one table for each member and root.
+var verifier edsig.StrictVerifier
+
 // isValidSignature applies the rule of crypto/ed25519, which stock clients apply too.
 func isValidSignature(key schema.PublicKey, message []byte, signature schema.Signature) bool {
-	return ed25519.Verify(key[:], message, signature[:])
+	return verifier.Verify(key, message, signature)
 }

@@ -117,8 +117,12 @@ func checkSignedContent(expectedHash schema.Hash, root *x509.Certificate, tbs, s
 	if root == nil {
 		return fmt.Errorf("%w: no known epoch has a root certificate", ErrUnknownEpoch)
 	}
-	if err := root.CheckSignature(x509.PureEd25519, tbs, signature); err != nil {
-		return invalid.Errorf("check the root's signature: %w", err)
+	key, _ := root.PublicKey.(ed25519.PublicKey)
+	if len(key) != ed25519.PublicKeySize {
+		return invalid.Errorf("check the root's signature: its key is a %T, expected an Ed25519 key", root.PublicKey)
+	}
+	if len(signature) != ed25519.SignatureSize || !isValidSignature(schema.PublicKey(key), tbs, schema.Signature(signature)) {
+		return invalid.Errorf("check the root's signature: Ed25519 verification failure")
 	}
 	return nil
 }

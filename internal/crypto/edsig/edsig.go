@@ -2,7 +2,7 @@
 //
 // Invariant: whether a signature is valid depends only on its bytes, the key and the message. The
 // rule is ZIP-215, under which single and batch verification agree on every input. It accepts a few
-// signatures that crypto/ed25519 rejects, so those that stock clients will check need a MemberVerifier.
+// signatures that crypto/ed25519 rejects, so those that stock clients will check need a StrictVerifier.
 package edsig
 
 import (

@@ -3,6 +3,8 @@ package pki
 import (
 	"bytes"
 	"crypto/ecdh"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"errors"
 	"fmt"
 	"math"
@@ -32,6 +34,24 @@ const (
 // EncodePublicKeyInfo returns the DER SubjectPublicKeyInfo of an Ed25519 key.
 func EncodePublicKeyInfo(key schema.PublicKey) []byte {
 	return append([]byte("\x30\x2a"+algorithmEd25519+"\x03\x21\x00"), key[:]...)
+}
+
+// EncodeECDSAPublicKeyInfo returns the DER SubjectPublicKeyInfo of a valid key on P-256 or P-384, and otherwise nil.
+func EncodeECDSAPublicKeyInfo(key *ecdsa.PublicKey) []byte {
+	var header string
+	switch key.Curve {
+	case elliptic.P256():
+		header = "\x30\x59" + algorithmP256 + "\x03\x42\x00"
+	case elliptic.P384():
+		header = "\x30\x76" + algorithmP384 + "\x03\x62\x00"
+	default:
+		return nil
+	}
+	point, err := key.Bytes()
+	if err != nil {
+		return nil
+	}
+	return append(append(make([]byte, 0, len(header)+len(point)), header...), point...)
 }
 
 // CheckPublicKeyInfo returns an error unless der is the canonical SubjectPublicKeyInfo of an

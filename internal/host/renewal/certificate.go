@@ -3,6 +3,7 @@ package renewal
 import (
 	"cmp"
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/x509"
 	"fmt"
 	"slices"
@@ -72,6 +73,11 @@ func (s *Set) SelectBundle(credential *Credential) *verify.Bundle {
 
 // EncodePublicKey returns the SubjectPublicKeyInfo of a key that the cluster certifies.
 func EncodePublicKey(publicKey crypto.PublicKey) ([]byte, error) {
+	if key, isECDSA := publicKey.(*ecdsa.PublicKey); isECDSA { // crypto/x509 encodes by reflection, at ten times the cost
+		if der := pki.EncodeECDSAPublicKeyInfo(key); der != nil {
+			return der, nil
+		}
+	}
 	der, err := x509.MarshalPKIXPublicKey(publicKey)
 	if err != nil {
 		return nil, invalid.Errorf("encode public key: %w", err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/crypto/edsig"
 	"github.com/lomafreight/septet/internal/log/ledger"
@@ -63,7 +64,7 @@ type Committer struct {
 	newestCosigned map[schema.MemberID]*schema.Head
 	// stalledSize is the executed size at the previous poll.
 	stalledSize int64
-	verifier    edsig.MemberVerifier
+	verifier    edsig.StrictVerifier
 }
 
 // A pendingHead collects cosignatures. Those in Head are verified.
@@ -253,6 +254,7 @@ func (c *Committer) checkQuorum(pending *pendingHead) {
 		next := pending.unverified[0]
 		pending.unverified = pending.unverified[1:]
 		member := membership.ByID(next.Member)
+		workcount.Add(workcount.SignatureCheck, 1)
 		if member != nil && c.verifier.Verify(member.SigningKey, c.buildMessage(pending), next.Signature) {
 			pending.Cosignatures = append(pending.Cosignatures, next)
 		} else {

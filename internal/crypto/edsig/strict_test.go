@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"math/big"
 	"slices"
+	"sync"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -15,15 +16,21 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A comparison checks a MemberVerifier against crypto/ed25519.
+// A comparison checks a StrictVerifier against crypto/ed25519.
 type comparison struct {
-	verifier      edsig.MemberVerifier
+	verifier      edsig.StrictVerifier
 	acceptedCount int
 }
 
 func (c *comparison) checkSignature(t *testing.T, key, message, signature []byte) {
 	t.Helper()
 	expected := ed25519.Verify(key, message, signature)
+	if new(edsig.StrictVerifier).Verify(schema.PublicKey(key), message, schema.Signature(signature)) != expected {
+		t.Fatalf("first Verify(%x, %x, %x) is %t, expected %t", key, message, signature, !expected, expected)
+	}
+	if _, err := new(edwards25519.Point).SetBytes(key); c.verifier.BuildTable(schema.PublicKey(key)) != (err == nil) {
+		t.Fatalf("key %x, whose decoding error is %v, must have a table exactly if it decodes", key, err)
+	}
 	if c.verifier.Verify(schema.PublicKey(key), message, schema.Signature(signature)) != expected {
 		t.Fatalf("Verify(%x, %x, %x) is %t, expected %t", key, message, signature, !expected, expected)
 	}
@@ -32,7 +39,7 @@ func (c *comparison) checkSignature(t *testing.T, key, message, signature []byte
 	}
 }
 
-func TestMemberVerifierAgreesWithTheStandardLibraryOnEveryBitFlip(t *testing.T) {
+func TestStrictVerifierAgreesWithTheStandardLibraryOnEveryBitFlip(t *testing.T) {
 	var c comparison
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	private := ed25519.NewKeyFromSeed(make([]byte, 32))
@@ -55,7 +62,7 @@ func TestMemberVerifierAgreesWithTheStandardLibraryOnEveryBitFlip(t *testing.T) 
 	}
 }
 
-func TestMemberVerifierAgreesWithTheStandardLibraryOnTorsionAndUnreducedPoints(t *testing.T) {
+func TestStrictVerifierAgreesWithTheStandardLibraryOnTorsionAndUnreducedPoints(t *testing.T) {
 	encoding, _ := hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
 	orderEight, _ := new(edwards25519.Point).SetBytes(encoding)
 	one, _ := new(edwards25519.Scalar).SetCanonicalBytes(append([]byte{1}, make([]byte, 31)...))
@@ -90,6 +97,25 @@ func TestMemberVerifierAgreesWithTheStandardLibraryOnTorsionAndUnreducedPoints(t
 	}
 }
 
+func TestStrictVerifierIsSafeForConcurrentUseWithMoreKeysThanItHolds(t *testing.T) {
+	var verifier edsig.StrictVerifier
+	var group sync.WaitGroup
+	for range 4 {
+		group.Go(func() {
+			for seed := range byte(3 * schema.MaxMembers) {
+				private := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, 32))
+				key, signature := schema.PublicKeyOf(private), schema.Sign(private, []byte{0})
+				for message := range byte(20) {
+					if actual := verifier.Verify(key, []byte{message % 2}, signature); actual != (message%2 == 0) {
+						t.Errorf("check %d of key %s is %t", message, key, actual)
+					}
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
 func BenchmarkMemberSignature(b *testing.B) {
 	private, message := ed25519.NewKeyFromSeed(make([]byte, 32)), make([]byte, 128)
 	key, signature := schema.PublicKeyOf(private), schema.Sign(private, message)
@@ -99,14 +125,14 @@ func BenchmarkMemberSignature(b *testing.B) {
 		}
 	})
 	b.Run("table", func(b *testing.B) {
-		var verifier edsig.MemberVerifier
+		var verifier edsig.StrictVerifier
 		for b.Loop() {
 			verifier.Verify(key, message, signature)
 		}
 	})
-	b.Run("first", func(b *testing.B) {
+	b.Run("build", func(b *testing.B) {
 		for b.Loop() {
-			new(edsig.MemberVerifier).Verify(key, message, signature)
+			new(edsig.StrictVerifier).BuildTable(key)
 		}
 	})
 }
