@@ -1,7 +1,11 @@
 package state
 
 import (
+	"crypto/sha256"
+	"fmt"
+
 	"github.com/lomafreight/septet/internal/base/workcount"
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -13,7 +17,7 @@ type EncodedCertificate struct {
 }
 
 // A pendingCertificate has its index in the log, and no entry yet. No record depends on the entry of an
-// Issue, so a batch encodes those while it hashes its tries.
+// Issue, so Seal encodes those.
 type pendingCertificate struct {
 	request  *schema.Request
 	outcome  *Outcome
@@ -36,30 +40,39 @@ func (t *transaction) appendCertificate(request *VerifiedRequest, outcome *Outco
 
 // appendTransportCertificate encodes the entry at once, since the cluster record holds its TBS hash.
 func (t *transaction) appendTransportCertificate(request *VerifiedRequest, outcome *Outcome) {
-	var entry schema.CertificateEntry
+	pending := pendingCertificate{request.Request, outcome, t.makeIssuance(), t.terms}
 	t.entries = append(t.entries, nil)
-	t.encodeCertificate(&pendingCertificate{request.Request, outcome, t.makeIssuance(), t.terms}, &entry)
+	t.encodeCertificates([]pendingCertificate{pending})
+	entry := pending.buildEntry(sha256.Sum256(outcome.TBS))
 	t.recordTransportCertificate(outcome.Index, &entry)
 }
 
-// encodePendingCertificates must precede appendSeal. It uses neither trie.
-func (t *transaction) encodePendingCertificates() {
-	var entry schema.CertificateEntry
-	for i := range t.pendingCertificates {
-		t.encodeCertificate(&t.pendingCertificates[i], &entry)
-	}
+func (p *pendingCertificate) buildEntry(tbsHash schema.Hash) schema.CertificateEntry {
+	entry := schema.CertificateEntry{Request: *p.request, Issuance: p.issuance, Terms: p.terms}
+	entry.TBSHash = tbsHash
+	return entry
 }
 
-// encodeCertificate overwrites entry.
-func (t *transaction) encodeCertificate(pending *pendingCertificate, entry *schema.CertificateEntry) {
-	workcount.Add(workcount.LogEntry, 1)
-	outcome := pending.outcome
-	*entry = schema.CertificateEntry{Request: *pending.request, Issuance: pending.issuance, Terms: pending.terms}
-	tbs, err := t.base.origin.profile.EncodeCertificateTBS(outcome.Index, entry)
-	entry.TBSHash = hashTBS(tbs, err)
-	outcome.EncodedCertificate = EncodedCertificate{
-		Entry: schema.MarshalEntry(entry), TBS: tbs, Root: entry.Terms.Issuer.Root,
-		IsControl: entry.Request.Operation.Priority() == schema.PriorityControl,
+// encodeCertificates fills in entries and outcomes. It uses neither trie, and may run concurrently on other certificates.
+func (t *transaction) encodeCertificates(certificates []pendingCertificate) {
+	workcount.Add(workcount.LogEntry, len(certificates))
+	var entry schema.CertificateEntry
+	tbs, hashes := make([][]byte, len(certificates)), make([]schema.Hash, len(certificates))
+	for i := range certificates {
+		var err error
+		entry = certificates[i].buildEntry(schema.Hash{})
+		if tbs[i], err = t.base.origin.profile.EncodeCertificateTBS(certificates[i].outcome.Index, &entry); err != nil {
+			panic(fmt.Sprintf("state: encode a derived certificate: %v", err))
+		}
 	}
-	t.entries[outcome.Index-t.base.logSize] = outcome.Entry
+	batchhash.Sum256(hashes, tbs)
+	for i := range certificates {
+		outcome := certificates[i].outcome
+		entry = certificates[i].buildEntry(hashes[i])
+		outcome.EncodedCertificate = EncodedCertificate{
+			Entry: schema.MarshalEntry(&entry), TBS: tbs[i], Root: entry.Terms.Issuer.Root,
+			IsControl: entry.Request.Operation.Priority() == schema.PriorityControl,
+		}
+		t.entries[outcome.Index-t.base.logSize] = outcome.Entry
+	}
 }

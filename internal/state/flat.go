@@ -32,7 +32,7 @@ type flatRecords struct {
 // isScanned reports whether a transaction may scan the records of the kind of key.
 func isScanned(key *trie.Key) bool {
 	switch recordKind(key[0]) {
-	case kindCertificatePage, kindRequest, kindRevocation, kindRelay, kindOperator, kindProcess, kindRegistration, kindQueuedUpdate:
+	case kindCertificatePage, kindRequest, kindRevocation, kindRelay, kindOperator, kindToken, kindProcess, kindRegistration, kindQueuedUpdate:
 		return true
 	default:
 		return false

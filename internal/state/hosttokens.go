@@ -1,9 +1,12 @@
 package state
 
 import (
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -63,14 +66,37 @@ func (t *transaction) barsUsableToken(tombstone *host) bool {
 	if !tombstone.IsAbsent && tombstone.Token != (schema.PublicKey{}) && t.isTokenUsable(tombstone.Token) {
 		return true
 	}
-	if tombstone.RevocationIndex > 0 {
-		for _, value := range t.base.records.Subtree(kindToken.prefix()).All() {
-			if record := decodeRecord[token](value); record.CreationIndex < tombstone.RevocationIndex && record.checkUsable(t.seal.Age) == nil {
-				return true
+	return tombstone.RevocationIndex > 0 && t.findOldestUsableToken() < tombstone.RevocationIndex
+}
+
+// findOldestUsableToken returns the lowest CreationIndex of the tokens that are usable as they were before the batch.
+func (t *transaction) findOldestUsableToken() int64 {
+	if t.oldestUsableToken == nil {
+		values := maps.Collect(t.records.Scan(kindToken.prefix()))
+		maps.Copy(values, t.replacedTokens)
+		oldest := int64(math.MaxInt64)
+		for _, value := range values {
+			if value == nil {
+				continue
+			}
+			if record := decodeRecord[token](value); record.checkUsable(t.seal.Age) == nil {
+				oldest = min(oldest, record.CreationIndex)
 			}
 		}
+		t.oldestUsableToken = &oldest
 	}
-	return false
+	return *t.oldestUsableToken
+}
+
+// noteTokenChange must precede each update of the token record with key.
+func (t *transaction) noteTokenChange(key trie.Key) {
+	if _, isNoted := t.replacedTokens[key]; isNoted {
+		return
+	}
+	if t.replacedTokens == nil {
+		t.replacedTokens = map[trie.Key][]byte{}
+	}
+	t.replacedTokens[key], _ = t.records.Get(key)
 }
 
 // checkBarredToken refuses the token with key if it precedes the revocation of tombstone, which is empty for a new name.

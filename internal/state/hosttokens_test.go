@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -139,7 +140,7 @@ func TestFingerprintsOverflowIntoChildPages(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t)
 	const count = 20 * fingerprintsPerPage
-	h.machine.runTransaction(func(transaction *transaction) {
+	h.machine.runTransaction(0, func(transaction *transaction) {
 		for i := range count {
 			transaction.expireKeyRecord(kindPrincipal.nameKey(fmt.Sprint(i)))
 		}
@@ -236,4 +237,28 @@ func TestUpgradeDoesNotBarATokenFromAfterARevocation(t *testing.T) {
 
 	h.revokeHost("h4") // Under state version 3 this bars every earlier token.
 	h.refuse(schema.Unauthorized, "create a new token", h.signEnroll("later", "h4", "key-2"))
+}
+
+func TestReplayerKeepsATombstoneThatBarsAnEarlierToken(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	h.createLastingTokens("unused")
+	h.accept(h.signAsAdmins(&schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h1"}}))
+	for end := h.getView().seal.Age + 2*schema.MaxValidity; h.getView().seal.Age < end; {
+		h.now += toMilliseconds(h.getView().Parameters().MaxAgeStep())
+		h.history = append(h.history, h.machine.Execute(1, h.now, nil).Entries)
+	}
+	h.replayHistoryInGroups(rand.New(rand.NewPCG(1, 0)))
+}
+
+func TestTombstoneSeesTheTokensFromBeforeItsBatch(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	h.createLastingTokens("unused")
+	h.accept(h.signAsAdmins(&schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h1"}}))
+	h.machine.runTransaction(0, func(transaction *transaction) {
+		tombstone, _ := loadHost(transaction.records, "h1")
+		transaction.storeToken(h.deriveKey("unused"), &token{Revoked: true})
+		requireEqual(t, "whether the tombstone bars a token", transaction.barsUsableToken(tombstone), true)
+	})
 }

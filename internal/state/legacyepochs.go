@@ -31,7 +31,7 @@ func (v *View) AcceptsLostEpochs(entry *schema.LostEpochsEntry) bool {
 
 // ExecuteLostEpochs runs the next batch of padding, for tests of stored logs. AcceptsLostEpochs must hold for entry.
 func (m *Machine) ExecuteLostEpochs(entry *schema.LostEpochsEntry) *Result {
-	return m.commit(m.runTransaction(func(t *transaction) { t.runLostEpochs(entry) }))
+	return m.executeTransaction(func(t *transaction) { t.runLostEpochs(entry) })
 }
 
 // runLostEpochs pads toward the boundary of entry. The batch that reaches its size takes its slot and membership.

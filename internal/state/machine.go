@@ -11,7 +11,7 @@ package state
 
 import (
 	"fmt"
-	"sync"
+	"slices"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/state/trie"
@@ -21,16 +21,16 @@ import (
 // MaxStateVersion is the highest version of the rules that this package implements.
 const MaxStateVersion = schema.LatestStateVersion
 
-// minParallelEntries is the size from which a batch is sealed on three goroutines. Slots execute one at a
-// time, so their duration bounds a storm's rate. See journal/burst-roofline.md.
-const minParallelEntries = 64
-
-// A Machine executes consecutive slots. It is not safe for concurrent use; its Views are.
+// A Machine executes consecutive slots in two stages, Run and Seal. Those may overlap each other, but not
+// themselves. Every other method requires that each batch which has run is sealed. Views are safe for concurrent use.
 type Machine struct {
+	// view is the state after the last Seal.
 	view    *View
 	indexes *indexes
-	// The editors keep their buffers from one batch to the next.
-	recordEditor, nameEditor trie.Editor
+	// recent holds the batches that were not sealed when the last one ran, and that one.
+	recent []*UnsealedBatch
+	// mergedRecords is the state trie before recent.
+	mergedRecords trie.Trie
 }
 
 // A Result is what one slot produced.
@@ -83,47 +83,79 @@ func New(genesis *schema.Genesis) (*Machine, *Result, error) {
 		return nil, nil, err
 	}
 	m := &Machine{view: &View{origin: origin, cluster: new(cluster), ceremony: new(ceremony)}, indexes: newIndexes()}
-	return m, m.commit(m.runTransaction(func(t *transaction) {
+	return m, m.executeTransaction(func(t *transaction) {
 		t.seal.Time = genesis.Time
 		t.applyGenesis()
 		t.storeSingletons()
-	})), nil
+	}), nil
 }
 
-// View returns the state after the last slot.
+// View returns the state after the last sealed slot.
 func (m *Machine) View() *View { return m.view }
 
-// Execute runs the next slot. A batch whose proposer is not a member, such as the null batch,
-// leaves time and age as they are. The caller must stop at a View whose state version exceeds
-// MaxStateVersion.
+// Execute is Run and Seal.
 func (m *Machine) Execute(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *Result {
-	return m.commit(m.runTransaction(func(t *transaction) { t.runSlot(proposer, time, requests) }))
+	return m.Seal(m.Run(proposer, time, requests))
 }
 
-// runTransaction calls run and seals the batch. The caller must then commit it or roll back the indexes.
-func (m *Machine) runTransaction(run func(*transaction)) *Result {
-	m.recordEditor.Reset(m.view.records)
-	m.nameEditor.Reset(m.view.names)
-	t := newTransaction(m.view, m.indexes, m.indexes.recordCache, &m.recordEditor, &m.nameEditor)
-	run(t)
-	var records, names trie.Trie
-	var helpers sync.WaitGroup
-	for _, task := range []func(){t.encodePendingCertificates, func() { names = m.nameEditor.Commit() }} {
-		if len(t.entries)+t.updatedEndpointCount < minParallelEntries {
-			task()
-		} else {
-			helpers.Go(task)
-		}
-	}
-	records = m.recordEditor.Commit()
-	helpers.Wait()
-	result := t.appendSeal(records.Root(), names.Root())
-	result.View.records, result.View.names = records, names
-	return result
+// Run applies the rules to the next slot, and hashes nothing. A batch whose proposer is not a member, such as the
+// null batch, leaves time and age as they are. The caller must stop at a state version above MaxStateVersion.
+func (m *Machine) Run(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *UnsealedBatch {
+	batch := m.runTransaction(len(requests), func(t *transaction) { t.runSlot(proposer, time, requests) })
+	m.commitTransaction(batch)
+	return batch
 }
 
-func (m *Machine) commit(result *Result) *Result {
-	m.indexes.commit()
+// Seal derives the tries and the entries of the oldest batch that has run and is not sealed.
+func (m *Machine) Seal(batch *UnsealedBatch) *Result {
+	result := batch.computeResult(m.view)
 	m.view = result.View
+	batch.sealedView.Store(result.View)
 	return result
+}
+
+// GetRunVersion returns the state version under which the next batch runs. It may overlap Seal.
+func (m *Machine) GetRunVersion() uint16 {
+	return m.dropSealedBatches().cluster.Parameters.StateVersion
+}
+
+// dropSealedBatches returns the state after the last batch that has run, which may lack its tries and roots.
+func (m *Machine) dropSealedBatches() *View {
+	for len(m.recent) > 0 {
+		sealed := m.recent[0].sealedView.Load()
+		if sealed == nil {
+			return m.recent[len(m.recent)-1].view
+		}
+		m.mergedRecords, m.recent = sealed.records, slices.Delete(m.recent, 0, 1)
+	}
+	m.mergedRecords = m.view.records // no Seal is running
+	return m.view
+}
+
+// runTransaction calls run, for about requestCount requests. The caller must then commit the batch or roll back the indexes.
+func (m *Machine) runTransaction(requestCount int, run func(*transaction)) *UnsealedBatch {
+	base, batch := m.dropSealedBatches(), new(UnsealedBatch)
+	batch.recordUpdates.grow(2 * requestCount)
+	records := &overlay{base: m.mergedRecords}
+	for _, earlier := range m.recent {
+		records.layers = append(records.layers, &earlier.recordUpdates)
+	}
+	records.layers = append(records.layers, &batch.recordUpdates)
+	batch.transaction = newTransaction(base, m.indexes, m.indexes.recordCache, records, &batch.nameUpdates)
+	run(batch.transaction)
+	batch.view = batch.transaction.buildView()
+	return batch
+}
+
+func (m *Machine) commitTransaction(batch *UnsealedBatch) {
+	m.indexes.commit()
+	batch.transaction.records = nil // or each batch would retain the layers of all before it
+	m.recent = append(m.recent, batch)
+}
+
+// executeTransaction is Execute for a batch without requests.
+func (m *Machine) executeTransaction(run func(*transaction)) *Result {
+	batch := m.runTransaction(0, run)
+	m.commitTransaction(batch)
+	return m.Seal(batch)
 }

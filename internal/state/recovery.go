@@ -48,7 +48,7 @@ func (m *Machine) ExecuteRecovery(plan *schema.RecoveryPlan) *Result {
 	if err != nil {
 		panic(fmt.Sprintf("state: execute an unchecked recovery: %v", err))
 	}
-	return m.commit(m.runTransaction(func(t *transaction) { t.runRecovery(plan, keys) }))
+	return m.executeTransaction(func(t *transaction) { t.runRecovery(plan, keys) })
 }
 
 // replayBatch executes a logged batch, whose last entry is seal, up to that seal. A batch with a

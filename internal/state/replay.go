@@ -117,12 +117,15 @@ func (m *Machine) Replay(entries [][]byte, mode ReplayMode) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := m.runTransaction(func(t *transaction) { t.replayBatch(batch, seal) })
+	replayed := m.runTransaction(len(batch.requests), func(t *transaction) { t.replayBatch(batch, seal) })
+	result := replayed.computeResult(m.view)
 	if err := batch.compareEntries(result); err != nil {
 		m.indexes.rollBack()
 		return nil, err
 	}
-	return m.commit(result), nil
+	m.indexes.commit()
+	m.view = result.View
+	return result, nil
 }
 
 // getSeal returns the last entry, if the batch is well formed and this package can replay it after base.

@@ -162,7 +162,36 @@ func TestRandomHistoriesAreDeterministic(t *testing.T) {
 				}
 			}
 		}
+		h.executeHistoryInAPipeline(random)
 		h.replayHistoryInGroups(random)
+	}
+}
+
+// executeHistoryInAPipeline seals the batches on another goroutine, a random number of slots after they have run.
+func (h *harness) executeHistoryInAPipeline(random *rand.Rand) {
+	machine, _, err := New(h.genesis)
+	h.requireNoError(err)
+	batches := machine.view.PrepareReplay(machine.view.logSize, h.history, SkipSignatures)
+	unsealed, results := make(chan *UnsealedBatch), make(chan *Result, len(batches))
+	go func() {
+		for batch := range unsealed {
+			results <- machine.Seal(batch)
+		}
+	}()
+	var waiting []*UnsealedBatch
+	for i, batch := range batches {
+		for j := range batch.requests {
+			batch.requests[j].logged = nil
+		}
+		seal, _ := batch.entries[len(batch.entries)-1].(*schema.Seal)
+		waiting = append(waiting, machine.Run(seal.Proposer, seal.Time, batch.requests))
+		for ; len(waiting) > 0 && (random.IntN(8) < len(waiting) || i == len(batches)-1); waiting = waiting[1:] {
+			unsealed <- waiting[0]
+		}
+	}
+	close(unsealed)
+	for i := range batches {
+		h.requireNoError(batches[i].compareEntries(<-results))
 	}
 }
 

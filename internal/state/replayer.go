@@ -124,8 +124,9 @@ func (r *Replayer) executeBatch(batch *SealedBatch) (*View, error) {
 	}
 	t := newTransaction(r.executed, r.machine.indexes, r.machine.indexes.recordCache, &r.records, &r.records.updates[partEndpoints])
 	t.replayBatch(batch, seal)
-	t.encodePendingCertificates()
-	result := t.appendSeal(seal.StateRoot, seal.NameRoot)
+	t.encodeCertificates(t.pendingCertificates)
+	t.seal.StateRoot, t.seal.NameRoot = seal.StateRoot, seal.NameRoot
+	result := t.buildResult(t.buildView())
 	if err := batch.compareEntries(result); err != nil {
 		return nil, err
 	}

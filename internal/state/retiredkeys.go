@@ -36,6 +36,9 @@ func findRetiredKeyPage(records recordSource, fingerprint uint64) (key trie.Key,
 
 // expireKeyRecord replaces a principal or token record by its fingerprint.
 func (t *transaction) expireKeyRecord(recordKey trie.Key) {
+	if recordKind(recordKey[0]) == kindToken {
+		t.noteTokenChange(recordKey)
+	}
 	t.records.Delete(recordKey)
 	if !t.rules.KeepsKeyFingerprints {
 		return

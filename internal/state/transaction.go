@@ -18,6 +18,7 @@ const maxBatchTime schema.Timestamp = 221845392000000
 
 // A transaction builds the state after one batch. It never modifies the View that it starts from.
 type transaction struct {
+	// base may lack its tries and their roots.
 	base *View
 	// rules are those of base: a new version takes effect with the batch after the one that sets it.
 	rules *Rules
@@ -48,6 +49,10 @@ type transaction struct {
 	markCount, updatedEndpointCount int
 	// changedIncarnations is the input of settleIncarnations.
 	changedIncarnations map[uint32]bool
+	// replacedTokens has the earlier value of each token record that the batch has changed, which is nil for a new one.
+	replacedTokens map[trie.Key][]byte
+	// oldestUsableToken caches findOldestUsableToken.
+	oldestUsableToken *int64
 	// costlyRefusalCounts is by author.
 	costlyRefusalCounts map[schema.PublicKey]int
 }
@@ -58,7 +63,7 @@ type leafWriter interface {
 	Delete(key trie.Key)
 }
 
-// A recordStore holds the records: a *trie.Editor, or the *flatRecords of a Replayer.
+// A recordStore holds the records: an *overlay, or the *flatRecords of a Replayer.
 type recordStore interface {
 	recordSource
 	leafWriter
@@ -135,12 +140,17 @@ func (t *transaction) storeSingletons() {
 	}
 }
 
-// appendSeal ends the batch. The caller sets the tries of the new View.
-func (t *transaction) appendSeal(stateRoot, nameRoot schema.Hash) *Result {
-	t.seal.StateRoot, t.seal.NameRoot = stateRoot, nameRoot
-	t.appendEntry(&t.seal)
-	view := &View{origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex(), cluster: t.cluster, ceremony: t.ceremony, publication: t.publication}
-	view.endpointCount = t.indexes.services.endpointCount
+// buildView returns the state after the batch and its seal. The caller sets the tries and their roots.
+func (t *transaction) buildView() *View {
+	return &View{
+		origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex() + 1, endpointCount: t.indexes.services.endpointCount,
+		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication,
+	}
+}
+
+// buildResult appends the seal of view, which is from buildView.
+func (t *transaction) buildResult(view *View) *Result {
+	t.appendEntry(&view.seal)
 	return &Result{FirstIndex: t.base.logSize, Entries: t.entries, Outcomes: t.outcomes, View: view}
 }
 
@@ -167,6 +177,9 @@ func (t *transaction) editMembership() *schema.Membership {
 }
 
 func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
+	if recordKind(key[0]) == kindToken {
+		t.noteTokenChange(key)
+	}
 	t.records.Set(key, wire.Marshal(record))
 }
 

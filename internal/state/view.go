@@ -39,6 +39,9 @@ func (v *View) Membership() *schema.Membership { return &v.cluster.Membership }
 // EndsEpoch reports whether the batch was the last of its epoch.
 func (v *View) EndsEpoch() bool { return v.cluster.Membership.Epoch != v.seal.Epoch }
 
+// GetNextSlot returns the slot that follows the batch, and its epoch.
+func (v *View) GetNextSlot() (slot, epoch uint64) { return v.seal.Slot + 1, v.cluster.Membership.Epoch }
+
 // Parameters returns the parameters in force after the batch.
 func (v *View) Parameters() *schema.Parameters { return &v.cluster.Parameters }
 
@@ -55,7 +58,7 @@ func (v *View) Check(request *VerifiedRequest) *schema.Refusal { return v.NewChe
 
 // NewChecker returns Check for one goroutine, which decodes each host and group only once.
 func (v *View) NewChecker() func(*VerifiedRequest) *schema.Refusal {
-	cache, records := makeRecordCache(), v.records.Edit()
+	cache, records := makeRecordCache(), &overlay{base: v.records}
 	return func(request *VerifiedRequest) *schema.Refusal {
 		_, outcome := newTransaction(v, nil, cache, records, nil).planRequest(request)
 		return outcome.Refusal

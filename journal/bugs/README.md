@@ -450,6 +450,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Storage
 
 - [A damaged copy of the epoch chain stayed damaged](storage/chain-copy-is-not-repaired.md)
+- [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
 - [One unreadable block of a tile file stopped every start](storage/core-bad-sector-crash-loop.md)
 - [Three errors of the log listener could be cached](storage/core-cacheable-errors.md)
 - [A confirmed revocation stayed above every checkpoint once the quorum was lost](storage/core-checkpoint-omits-committed.md)

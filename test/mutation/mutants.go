@@ -71,7 +71,7 @@ var mutants = []mutant{
 	},
 	{
 		"slots after an epoch boundary are executed", "internal/replica/ordering/executor.go",
-		" && batch.epoch == e.GetView().Membership().Epoch", "",
+		" && batch.epoch == epoch", "",
 		"internal/testing/sim", "BehindABoundary",
 	},
 	{

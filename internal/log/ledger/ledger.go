@@ -4,10 +4,12 @@
 // snapshots beside it verify themselves and can be fetched or derived again, so damage to one of
 // them costs time and nothing else.
 //
-// Invariants: a batch is durable when the method that returns it does; the state is always the
-// replay of a prefix of the log; and Open costs the size of the state plus the entries since the
-// last snapshot. Execute, ExecuteRecovery, Replay and Install must not overlap, and neither must SaveSnapshot,
-// Prune, AbandonBundles, ScrubSnapshot and ListSnapshotNeeds; all else is safe alongside them.
+// Invariants: a Batch is durable when the method that returns it does; the state of a Batch is the
+// replay of a prefix of the log; and Open costs the size of the state plus the entries since the last snapshot.
+//
+// Run, Seal and Append each take the slots in order, one call at a time, and may overlap each other. Execute,
+// ExecuteRecovery, Replay and Install must not overlap, and require that all which has run is appended. SaveSnapshot,
+// Prune, AbandonBundles, ScrubSnapshot and ListSnapshotNeeds must not overlap either; all else is safe alongside them.
 package ledger
 
 import (
@@ -95,20 +97,45 @@ func (l *Ledger) HoldsRetainedLog() bool {
 // that precedes every retained entry.
 func (l *Ledger) HasReplayStart() bool { return l.Log.FirstIndex() <= l.replayStartSize.Load() }
 
-// Execute runs decisions as the next slots, with one fsync. It stops after one that ends the
-// epoch, so it may return fewer batches. After an error the Ledger must be opened again.
+// Execute is Run, Seal and Append.
 func (l *Ledger) Execute(decisions []Decision) ([]*Batch, error) {
-	var entries [][]byte
-	var batches []*Batch
+	unsealed, err := l.Run(decisions)
+	if err != nil {
+		return nil, err
+	}
+	return l.Append(l.Seal(unsealed))
+}
+
+// Run is the first stage of execution, and runs decisions as the next slots. It stops after one that ends the
+// epoch, so it may return fewer batches. After an error the Ledger must be opened again.
+func (l *Ledger) Run(decisions []Decision) (batches []*state.UnsealedBatch, err error) {
 	for _, decision := range decisions {
-		if version := l.machine.View().Parameters().StateVersion; version > state.MaxStateVersion {
+		if version := l.machine.GetRunVersion(); version > state.MaxStateVersion {
 			return nil, fmt.Errorf("the log is at state version %d and this program implements %d; upgrade it", version, state.MaxStateVersion)
 		}
-		result := l.machine.Execute(decision.Proposer, decision.Time, decision.Requests)
-		entries, batches = append(entries, result.Entries...), append(batches, &Batch{View: result.View, Outcomes: result.Outcomes})
-		if result.View.EndsEpoch() {
+		batch := l.machine.Run(decision.Proposer, decision.Time, decision.Requests)
+		if batches = append(batches, batch); batch.EndsEpoch() {
 			break
 		}
+	}
+	return batches, nil
+}
+
+// Seal is the second stage, which derives the tries and the entries.
+func (l *Ledger) Seal(batches []*state.UnsealedBatch) []*state.Result {
+	results := make([]*state.Result, len(batches))
+	for i, batch := range batches {
+		results[i] = l.machine.Seal(batch)
+	}
+	return results
+}
+
+// Append is the last stage, which makes results durable with one fsync. After an error the Ledger must be opened again.
+func (l *Ledger) Append(results []*state.Result) ([]*Batch, error) {
+	var entries [][]byte
+	batches := make([]*Batch, len(results))
+	for i, result := range results {
+		entries, batches[i] = append(entries, result.Entries...), &Batch{View: result.View, Outcomes: result.Outcomes}
 	}
 	return batches, l.append(entries, batches)
 }
@@ -227,7 +254,10 @@ func (l *Ledger) append(entries [][]byte, batches []*Batch) error {
 	if _, err := l.Log.Append(entries); err != nil {
 		return fmt.Errorf("append to the log: %w", err)
 	}
-	if err := l.reportDurable(l.machine.View()); err != nil {
+	if len(batches) == 0 {
+		return nil
+	}
+	if err := l.reportDurable(batches[len(batches)-1].View); err != nil {
 		return err
 	}
 	return l.addTrees(batches)

@@ -2,13 +2,10 @@ package ordering
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"errors"
 	"slices"
 	"sync/atomic"
 
 	"github.com/lomafreight/septet/internal/base/histogram"
-	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/env"
@@ -36,13 +33,13 @@ type ExecutorConfig struct {
 	// OnDecided takes each decision that is not executed yet.
 	OnDecided func(*Batch)
 
-	// The remaining events follow a job on the ledger, in this order, once its batches are durable.
+	// The remaining events follow each append to the ledger, in this order, once its batches are durable.
 
 	// OnPeersChanged is called if members or transport certificates have changed.
 	OnPeersChanged func()
 	// OnExecuted takes each decided batch with its result.
 	OnExecuted func(*Batch, *ledger.Batch)
-	// OnAppended takes all batches of the job, whether decided here or fetched.
+	// OnAppended takes all batches of the append, whether decided here or fetched.
 	OnAppended func([]*ledger.Batch)
 	// OnJobFinished is called after the next execution, if one is ready, has started.
 	OnJobFinished func()
@@ -55,9 +52,8 @@ type Executor struct {
 	view atomic.Pointer[state.View]
 	tree schema.Tree
 	// clock follows the times of view.
-	clock logClock
-	// busy is set while a job owns the ledger.
-	busy bool
+	clock    logClock
+	pipeline pipeline
 	// prepared holds proposals and decisions in the order of their arrival.
 	prepared    []*Batch
 	commitTimer commitTimer
@@ -69,31 +65,6 @@ type Executor struct {
 
 	batchCount      uint64
 	commitDurations histogram.Histogram
-}
-
-var errVerifying = errors.New("the batch's requests are being verified")
-
-// A Batch is a proposal whose requests are verified once, for the vote and for execution.
-type Batch struct {
-	Slot     uint64
-	digest   schema.Hash
-	proposer schema.MemberID
-	time     schema.Timestamp
-	requests []*Request
-	Digests  []schema.Hash // of each request's encoding
-	// err is errVerifying or errInvalidRequest until every request has its result.
-	err     error
-	decided bool
-	// term is that of the decision.
-	term
-}
-
-func (b *Batch) buildDecision() ledger.Decision {
-	decision := ledger.Decision{Proposer: b.proposer, Time: b.time, Requests: make([]state.VerifiedRequest, len(b.requests))}
-	for i, r := range b.requests {
-		decision.Requests[i] = r.Verified
-	}
-	return decision
 }
 
 // Init resumes after the last stored batch.
@@ -113,8 +84,8 @@ func (e *Executor) GetSize() int64 { return e.tree.Size }
 // GetTree returns the tree of the durable log.
 func (e *Executor) GetTree() schema.Tree { return e.tree }
 
-// IsBusy reports whether a job owns the ledger.
-func (e *Executor) IsBusy() bool { return e.busy }
+// IsBusy reports whether a job owns the ledger, or a slot has started to execute and is not durable.
+func (e *Executor) IsBusy() bool { return e.pipeline.isAppending || e.pipeline.slotCount > 0 }
 
 // HasSlotsInFlight reports whether any proposal or decision awaits execution.
 func (e *Executor) HasSlotsInFlight() bool { return len(e.prepared) > 0 }
@@ -157,69 +128,6 @@ func (e *Executor) isValidRenewal(r *Request) bool {
 	return isRenewal && r.Verified.Expiry >= view.Seal().Age+view.Parameters().MaxAgeStep() && !e.IsLogged(r) && view.Check(&r.Verified) == nil
 }
 
-// findVerified returns the request with digest if it is known to pass the stateless checks, or nil.
-func (e *Executor) findVerified(digest schema.Hash) *Request {
-	if own := e.FindAdmitted(digest); own != nil {
-		return own
-	}
-	return e.cache.findRequest(digest)
-}
-
-func (e *Executor) findPrepared(slot uint64, digest schema.Hash) *Batch {
-	for _, batch := range e.prepared {
-		if batch.Slot == slot && batch.digest == digest {
-			return batch
-		}
-	}
-	return nil
-}
-
-// prepareBatch returns the batch for a proposal. If it is new, it starts to verify it in the queue of sender.
-func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Batch {
-	if batch := e.findPrepared(proposal.Slot, proposal.Digest); batch != nil {
-		return batch
-	}
-	e.commitTimer.start(proposal.Slot, e.Scheduler.Now())
-	parsed, err := state.ParseBatch(proposal.Payload)
-	if err != nil {
-		parsed = new(state.Batch) // every replica executes it as the null batch
-	}
-	batch := &Batch{Slot: proposal.Slot, digest: proposal.Digest, proposer: parsed.Proposer, time: parsed.Time}
-	for _, encoded := range parsed.Requests {
-		digest := sha256.Sum256(encoded)
-		r := e.findVerified(digest)
-		if r == nil {
-			r = &Request{Encoded: encoded, Digest: digest}
-		}
-		batch.requests, batch.Digests = append(batch.requests, r), append(batch.Digests, digest)
-	}
-	e.verifyBatch(batch, sender)
-	if len(e.prepared) == maxPreparedBatches {
-		// Proposals of past views go first.
-		evicted := max(0, slices.IndexFunc(e.prepared, func(b *Batch) bool { return !b.decided }))
-		e.prepared = slices.Delete(e.prepared, evicted, evicted+1)
-	}
-	e.prepared = append(e.prepared, batch)
-	return batch
-}
-
-func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
-	unverified := slices.DeleteFunc(slices.Clone(batch.requests), func(r *Request) bool { return r.Verified.Request != nil })
-	if len(unverified) == 0 {
-		batch.err = nil
-		return
-	}
-	batch.err = errVerifying
-	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
-		batch.err = nil
-		if !isAccepted {
-			batch.err = errInvalidRequest
-		}
-		e.OnVerified(sender, isAccepted)
-		e.executeReady()
-	})
-}
-
 func (e *Executor) enqueueDecision(decidedIn term, decision pbft.Batch) {
 	if decision.Slot > e.GetSlot() {
 		batch := e.prepareBatch(decision, decidedSender)
@@ -229,11 +137,11 @@ func (e *Executor) enqueueDecision(decidedIn term, decision pbft.Batch) {
 	}
 }
 
-// findDecided returns the decision for a slot in the epoch that the executed state is in. One of
+// findDecided returns the decision for a slot in the epoch that the state before it is in. One of
 // an earlier epoch was pipelined behind that epoch's boundary, and is void.
-func (e *Executor) findDecided(slot uint64) *Batch {
+func (e *Executor) findDecided(slot, epoch uint64) *Batch {
 	for _, batch := range e.prepared {
-		if batch.decided && batch.Slot == slot && batch.epoch == e.GetView().Membership().Epoch {
+		if batch.decided && batch.Slot == slot && batch.epoch == epoch {
 			return batch
 		}
 	}
@@ -241,7 +149,7 @@ func (e *Executor) findDecided(slot uint64) *Batch {
 }
 
 // IsNextSlotDecided reports whether execution can continue without fetching entries.
-func (e *Executor) IsNextSlotDecided() bool { return e.findDecided(e.GetSlot()+1) != nil }
+func (e *Executor) IsNextSlotDecided() bool { return e.findDecided(e.GetView().GetNextSlot()) != nil }
 
 // ObserveCommit records how long the proposals up to slot took to commit.
 func (e *Executor) ObserveCommit(slot uint64) {
@@ -264,75 +172,6 @@ func (e *Executor) PredictFirstIndex(slot uint64) (index int64, predictable bool
 		}
 	}
 	return index, e.GetSlot()+count+1 == slot && slot >= e.nextPredictableSlot
-}
-
-// executeReady executes all consecutive slots that are decided and verified, with one fsync. It stops after
-// a renewal, which would otherwise wait for the later slots too.
-func (e *Executor) executeReady() {
-	if e.busy || e.Ledger.NeedsSnapshot() {
-		return
-	}
-	var ready []*Batch
-	var decisions []ledger.Decision
-	for slot := e.GetSlot() + 1; ; slot++ {
-		batch := e.findDecided(slot)
-		if batch != nil && errors.Is(batch.err, errInvalidRequest) {
-			e.verifyBatch(batch, decidedSender) // a quorum has accepted what this member rejected
-		}
-		if batch == nil || batch.err != nil {
-			break
-		}
-		ready, decisions = append(ready, batch), append(decisions, batch.buildDecision())
-		if slices.ContainsFunc(batch.requests, e.isValidRenewal) {
-			break
-		}
-	}
-	if len(ready) == 0 {
-		return
-	}
-	e.ModifyLedger(func() ([]*ledger.Batch, error) { return e.Ledger.Execute(decisions) }, func(executed []*ledger.Batch) {
-		for i, batch := range executed {
-			e.batchCount++
-			e.refusals.recordBatch(ready[i], batch)
-			if slices.ContainsFunc(batch.Outcomes, isWasted) {
-				e.nextPredictableSlot = ready[i].Slot + predictionPause
-			}
-			e.OnExecuted(ready[i], batch)
-		}
-	})
-}
-
-// ModifyLedger runs a job that appends batches, which are durable when it returns. The executor
-// must not be busy. An error stops the Node.
-func (e *Executor) ModifyLedger(job func() ([]*ledger.Batch, error), observe func([]*ledger.Batch)) {
-	e.busy = true
-	var batches []*ledger.Batch
-	var err error
-	e.Scheduler.Go(sched.Urgent, func() { batches, err = job() }, func() {
-		if e.StopOnError(err) {
-			return
-		}
-		e.busy = false
-		if len(batches) > 0 {
-			e.advanceTo(batches[len(batches)-1])
-		}
-		observe(batches)
-		e.refusals.skipTo(e.GetSlot())
-		e.OnAppended(batches)
-		e.executeReady()
-		e.OnJobFinished()
-	})
-}
-
-func (e *Executor) advanceTo(last *ledger.Batch) {
-	previous := e.view.Swap(last.View)
-	e.tree = last.Tree
-	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
-	slot := e.GetSlot()
-	e.prepared = slices.DeleteFunc(e.prepared, func(b *Batch) bool { return b.Slot <= slot })
-	if havePeersChanged(previous, last.View) {
-		e.OnPeersChanged()
-	}
 }
 
 // havePeersChanged compares what two views contribute to the network's directory.

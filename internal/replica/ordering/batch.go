@@ -1,0 +1,100 @@
+package ordering
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+var errVerifying = errors.New("the batch's requests are being verified")
+
+// A Batch is a proposal whose requests are verified once, for the vote and for execution.
+type Batch struct {
+	Slot     uint64
+	digest   schema.Hash
+	proposer schema.MemberID
+	time     schema.Timestamp
+	requests []*Request
+	Digests  []schema.Hash // of each request's encoding
+	// err is errVerifying or errInvalidRequest until every request has its result.
+	err     error
+	decided bool
+	// term is that of the decision.
+	term
+}
+
+func (b *Batch) buildDecision() ledger.Decision {
+	decision := ledger.Decision{Proposer: b.proposer, Time: b.time, Requests: make([]state.VerifiedRequest, len(b.requests))}
+	for i, r := range b.requests {
+		decision.Requests[i] = r.Verified
+	}
+	return decision
+}
+
+// findVerified returns the request with digest if it is known to pass the stateless checks, or nil.
+func (e *Executor) findVerified(digest schema.Hash) *Request {
+	if own := e.FindAdmitted(digest); own != nil {
+		return own
+	}
+	return e.cache.findRequest(digest)
+}
+
+func (e *Executor) findPrepared(slot uint64, digest schema.Hash) *Batch {
+	for _, batch := range e.prepared {
+		if batch.Slot == slot && batch.digest == digest {
+			return batch
+		}
+	}
+	return nil
+}
+
+// prepareBatch returns the batch for a proposal. If it is new, it starts to verify it in the queue of sender.
+func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Batch {
+	if batch := e.findPrepared(proposal.Slot, proposal.Digest); batch != nil {
+		return batch
+	}
+	e.commitTimer.start(proposal.Slot, e.Scheduler.Now())
+	parsed, err := state.ParseBatch(proposal.Payload)
+	if err != nil {
+		parsed = new(state.Batch) // every replica executes it as the null batch
+	}
+	batch := &Batch{Slot: proposal.Slot, digest: proposal.Digest, proposer: parsed.Proposer, time: parsed.Time}
+	for _, encoded := range parsed.Requests {
+		digest := sha256.Sum256(encoded)
+		r := e.findVerified(digest)
+		if r == nil {
+			r = &Request{Encoded: encoded, Digest: digest}
+		}
+		batch.requests, batch.Digests = append(batch.requests, r), append(batch.Digests, digest)
+	}
+	e.verifyBatch(batch, sender)
+	if len(e.prepared) == maxPreparedBatches {
+		// Proposals of past views go first.
+		evicted := max(0, slices.IndexFunc(e.prepared, func(b *Batch) bool { return !b.decided }))
+		e.prepared = slices.Delete(e.prepared, evicted, evicted+1)
+	}
+	e.prepared = append(e.prepared, batch)
+	return batch
+}
+
+func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
+	unverified := slices.DeleteFunc(slices.Clone(batch.requests), func(r *Request) bool { return r.Verified.Request != nil })
+	if len(unverified) == 0 {
+		batch.err = nil
+		return
+	}
+	batch.err = errVerifying
+	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
+		batch.err = nil
+		if !isAccepted {
+			batch.err = errInvalidRequest
+		}
+		e.OnVerified(sender, isAccepted)
+		e.executeReady()
+	})
+}
