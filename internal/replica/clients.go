@@ -111,13 +111,23 @@ func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
 }
 
 func (c *clientConnection) sendReply(frame protocol.Frame) {
-	if refused, isRefused := frame.Message.(*protocol.Refused); isRefused {
-		c.share.chargeRefusal()
-		if refused.Refusal == *names.ErrHedgeDeclined {
+	switch reply := frame.Message.(type) {
+	case *protocol.SignedRefusal:
+		c.chargeRefusal()
+	case *protocol.Refused:
+		c.chargeRefusal()
+		if reply.Refusal == *names.ErrHedgeDeclined {
 			c.conn.DiscardSync()
 		}
 	}
 	c.replies.Send(frame)
+}
+
+// chargeRefusal exempts a granted relay, whose pause would stop all its hosts. Package ingress bounds its refused requests.
+func (c *clientConnection) chargeRefusal() {
+	if _, isRelay := c.network.node.CommittedView().FindRelay(c.conn.PeerKey()); !isRelay {
+		c.share.chargeRefusal()
+	}
 }
 
 func (c *clientConnection) sendFrame(frame protocol.Frame) {

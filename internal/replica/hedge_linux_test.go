@@ -54,7 +54,6 @@ func startScriptedReplica(t *testing.T) node.Config {
 		Dialer: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED },
 		Open: func(config node.Config) (*node.Node, Inbox, error) {
 			configs <- config
-			config.SetBacklogged = nil // so that only the test calls it
 			opened, inbox, err := openNode(config)
 			inbox.NewSession = func(_ schema.PublicKey, send func(protocol.Frame)) Session { return scriptedSession{send} }
 			return opened, inbox, err
@@ -111,8 +110,6 @@ func TestReplicaDeclinesHedgesOnlyUnderLoad(t *testing.T) {
 		return isDeclined
 	}
 	expectDecline(transport.Hedge{}, false)
-	testutil.RequireNoError(t, n.loop.Call(t.Context(), func() { config.SetBacklogged(true) }))
-	expectDecline(transport.Hedge{}, true)
 
 	sendSyncs(servedCallID)
 	sendSyncs(declinedCallID)

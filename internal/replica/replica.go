@@ -117,7 +117,6 @@ func runProcess(
 	go tuneCollector(p.ctx, isStormPossible.Load)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
 	p.node, p.inbox, err = options.Open(node.Config{
-		SetBacklogged: p.network.setBacklogged,
 		DeclinesHedge: p.network.declinesSyncHedge,
 
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,

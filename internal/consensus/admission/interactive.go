@@ -7,7 +7,7 @@ import (
 
 // A few accounts with long backlogs would fill every stage behind a Queue, where others cannot overtake them.
 // So while interactive accounts outnumber them, their limit is bulkAccountLimit. An account is interactive
-// if it has finished without exceeding initialAccountLimit tickets. See journal/client-priority.md.
+// if it has finished with a useful value, without exceeding initialAccountLimit tickets. See journal/client-priority.md.
 const (
 	bulkAccountLimit = initialAccountLimit - 1
 	// interactiveLifetime is how long a finished account counts.
@@ -38,8 +38,24 @@ func (q *Queue[T]) TrackInteractiveAccounts(now time.Duration) {
 
 // getMaxLimit returns the value up to which a useful ticket raises the account's limit.
 func (a *accountQueue[T]) getMaxLimit() int {
-	if a.isBulk && len(a.queue.interactive.addedAt) > max(1, len(a.queue.orders[byTurn])) { // all its tickets may be in flight
+	if count := len(a.queue.getInteractive().addedAt); a.isBulk && count > 1 && count > a.queue.countBackloggedAccounts() {
 		return bulkAccountLimit
 	}
 	return maxAccountLimit
+}
+
+func (q *Queue[T]) getInteractive() *recentAccounts {
+	if q.shared != nil {
+		return &q.shared.direct.interactive
+	}
+	return &q.interactive
+}
+
+// countBackloggedAccounts covers all shares. It omits an account whose tickets are all in flight.
+func (q *Queue[T]) countBackloggedAccounts() int {
+	count := func(q *Queue[T]) int { return len(q.orders[byTurn]) }
+	if q.shared != nil {
+		return q.shared.sumCounts(count)
+	}
+	return count(q)
 }

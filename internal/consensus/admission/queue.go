@@ -49,6 +49,11 @@ type Queue[T any] struct {
 	eventCount                                 uint64
 	queuedCount, throttledCount, inFlightCount int
 	interactive                                recentAccounts
+
+	// shared is nil unless the Queue is a part of that. Relay is then empty, or bounds inFlightCount by relayLimit.
+	shared     *SharedQueue[T]
+	relay      Account
+	relayLimit int
 }
 
 // A Ticket is one value of a Queue: queued until Pop returns it, and then in flight until Release.
@@ -72,7 +77,9 @@ type accountQueue[T any] struct {
 	lastTurn             uint64
 	// isBulk is set once the account has had more than initialAccountLimit tickets.
 	isBulk bool
-	ranks  [orderCount]accountRank[T]
+	// While newestFirstCount is above 0, the newest of equally urgent values leaves first. Each Pop lowers it.
+	newestFirstCount int
+	ranks            [orderCount]accountRank[T]
 }
 
 // The orders of the accounts.
@@ -94,7 +101,12 @@ func (q *Queue[T]) Len() int { return q.queuedCount }
 
 // CountThrottled returns how many queued values belong to accounts whose recent values were mostly wasted,
 // or that yield to interactive accounts.
-func (q *Queue[T]) CountThrottled() int { return q.throttledCount }
+func (q *Queue[T]) CountThrottled() int {
+	if q.relay != "" && q.relayLimit < initialRelayLimit {
+		return q.queuedCount
+	}
+	return q.throttledCount
+}
 
 // Push queues a value.
 func (q *Queue[T]) Push(value T, account Account, priority schema.Priority, deadline time.Duration) *Ticket[T] {
@@ -119,7 +131,7 @@ func (q *Queue[T]) PushAt(value T, account Account, priority schema.Priority, de
 	owner.applyChange(func() { heap.Push(&owner.queued, ticket) })
 	if !owner.isBulk && ticket.CountAccountTickets() > initialAccountLimit {
 		owner.isBulk = true
-		delete(q.interactive.addedAt, account) // it must not yield to itself
+		delete(q.getInteractive().addedAt, account) // it must not yield to itself
 	}
 	return ticket
 }
@@ -131,7 +143,7 @@ func (q *Queue[T]) Pop() *Ticket[T] {
 	}
 	if !q.mayContinueRun() {
 		owner := q.orders[q.nextOrder][0].accountQueue
-		if owner.isAtLimit() && q.inFlightCount >= spareCapacity {
+		if owner.isAtLimit() && q.inFlightCount >= q.getSpareCapacity() {
 			return nil
 		}
 		if q.nextOrder == byTurn && owner.isSparse() {
@@ -150,8 +162,16 @@ func (q *Queue[T]) Pop() *Ticket[T] {
 		heap.Pop(&owner.queued)
 		ticket.isInFlight, owner.lastTurn = true, q.eventCount
 		owner.inFlightCount++
+		owner.setNewestFirstCount(max(owner.newestFirstCount-1, 0))
 	})
 	return ticket
+}
+
+func (q *Queue[T]) getSpareCapacity() int {
+	if q.relay != "" {
+		return relaySpareCapacity
+	}
+	return spareCapacity
 }
 
 func (q *Queue[T]) mayContinueRun() bool {
@@ -190,17 +210,41 @@ func (t *Ticket[T]) Release(isUseful bool) {
 			heap.Remove(&owner.queued, t.heapIndex)
 		case isUseful:
 			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+1, owner.getMaxLimit())
+			owner.queue.relayLimit = min(owner.queue.relayLimit+1, maxAccountLimit)
 		default:
 			owner.inFlightCount, owner.limit = owner.inFlightCount-1, max(owner.limit-1, minAccountLimit)
+			owner.queue.relayLimit = max(owner.queue.relayLimit-1, minRelayLimit)
 		}
 	})
 	if len(owner.queued)+owner.inFlightCount == 0 {
 		delete(owner.queue.accounts, owner.account)
-		if !owner.isBulk {
-			owner.queue.interactive.addAccount(owner.account)
+		if !owner.isBulk && isUseful {
+			owner.queue.getInteractive().addAccount(owner.account)
 		}
 	}
 }
+
+// Abandon is Release for a value whose callers have gone. If it was queued, the next oldest ones would probably be served
+// too late as well. So the newest go first, until as many have left as are queued now. See journal/overload.md.
+func (t *Ticket[T]) Abandon() {
+	if owner := t.owner; !t.isInFlight {
+		owner.applyChange(func() { owner.setNewestFirstCount(len(owner.queued)) })
+	}
+	t.Release(false)
+}
+
+func (a *accountQueue[T]) setNewestFirstCount(count int) {
+	isReordered := count > 0 != (a.newestFirstCount > 0)
+	if a.newestFirstCount = count; isReordered {
+		heap.Init(&a.queued)
+	}
+}
+
+// GetPayer returns that under which the Ticket was pushed.
+func (t *Ticket[T]) GetPayer() Payer { return Payer{t.owner.queue.relay, t.owner.account} }
+
+// IsInFlight reports whether Pop has returned the Ticket.
+func (t *Ticket[T]) IsInFlight() bool { return t.isInFlight }
 
 func (a *accountQueue[T]) isAtLimit() bool { return a.inFlightCount >= a.limit }
 
@@ -235,7 +279,15 @@ func (a *accountQueue[T]) addToCounts(sign int) {
 
 func (t *Ticket[T]) SetHeapIndex(index int) { t.heapIndex = index }
 
+// IsBefore orders the values of one account. A deadline less its position says how urgent the value was on arrival.
 func (t *Ticket[T]) IsBefore(other *Ticket[T]) bool {
+	if t.owner.newestFirstCount == 0 {
+		return t.isMoreUrgent(other)
+	}
+	return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline-t.position, other.deadline-other.position), cmp.Compare(other.arrival, t.arrival)) < 0
+}
+
+func (t *Ticket[T]) isMoreUrgent(other *Ticket[T]) bool {
 	return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline, other.deadline), cmp.Compare(t.arrival, other.arrival)) < 0
 }
 
@@ -246,7 +298,7 @@ func (r *accountRank[T]) IsBefore(other *accountRank[T]) bool {
 	case r.isAtLimit() != other.isAtLimit():
 		return other.isAtLimit()
 	case r.order == byUrgency:
-		return r.queued[0].IsBefore(other.queued[0])
+		return r.queued[0].isMoreUrgent(other.queued[0])
 	case r.order == bySparseness && r.isSparse() != other.isSparse():
 		return r.isSparse()
 	case r.order == bySparseness && r.isSparse() && r.queued[0].position != other.queued[0].position:

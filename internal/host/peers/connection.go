@@ -71,9 +71,11 @@ type Connection struct {
 	// settled is published when the connection is established, or with its failure.
 	settled sched.Event[error]
 
-	lastID  uint64
-	pending map[uint64]*exchange
-	held    []*exchange
+	// requests packs the calls that submit or cancel one.
+	requests *protocol.Packer
+	lastID   uint64
+	pending  map[uint64]*exchange
+	held     []*exchange
 	// usedAt is the time of the last exchange's start.
 	usedAt time.Duration
 	// unansweredSince is the time of the first message since the last frame, if isUnanswered is set.
@@ -84,6 +86,7 @@ type Connection struct {
 func openConnection(p *Peer, hedge *transport.Hedge) *Connection {
 	s := p.set
 	c := &Connection{peer: p, set: s, hedge: hedge, hostKey: s.config.GetHostKey(), scope: s.env.Lifetime.NewChild(), pending: map[uint64]*exchange{}}
+	c.requests = protocol.NewCallPacker(s.env, c.sendRequests)
 	c.Session = s.config.Trust.NewSession(c.scope, c)
 	if c.scope.Err() != nil {
 		return c
@@ -101,6 +104,7 @@ func openConnection(p *Peer, hedge *transport.Hedge) *Connection {
 
 // releaseSocket ends every exchange with the cause of the closure.
 func (c *Connection) releaseSocket() {
+	c.requests.Flush()
 	c.socket.Close()
 	c.held = nil
 	for _, id := range slices.Sorted(maps.Keys(c.pending)) {
@@ -181,8 +185,10 @@ func (c *Connection) HandleClose(err error) {
 // HandleFrame implements Handler.
 func (c *Connection) HandleFrame(frame *protocol.Frame) {
 	c.isUnanswered = false
-	if e := c.pending[frame.CallID]; e != nil { // Otherwise the exchange was cancelled.
-		e.handleReply(frame.Message)
+	for _, reply := range frame.Unpack() {
+		if e := c.pending[reply.CallID]; e != nil { // Otherwise the exchange was cancelled.
+			e.handleReply(reply.Message)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -16,8 +15,8 @@ import (
 type exchange struct {
 	connection *Connection
 	id         uint64
-	// payload is nil once it has been sent.
-	payload                                []byte
+	// message is nil once it has been sent.
+	message                                protocol.Message
 	needsAuthentication, isSubmit, isHedge bool
 	// attempt is nil unless the exchange belongs to a call.
 	attempt *calling.Attempt[*Peer]
@@ -58,12 +57,11 @@ func (c *Connection) startExchange(message protocol.Message, attempt *calling.At
 	case *protocol.RelayedSubmit:
 		e.isSubmit, e.isHedge = !message.IsHedge, message.IsHedge
 	}
-	payload, err := wire.Encode(&protocol.Frame{CallID: e.id, Message: message})
-	if err = cmp.Or(c.scope.Err(), err); err != nil {
+	if err := c.scope.Err(); err != nil {
 		e.finish(nil, err)
 		return e
 	}
-	c.pending[e.id], e.payload = e, payload
+	c.pending[e.id], e.message = e, message
 	if !e.trySend() {
 		c.held = append(c.held, e)
 	}
@@ -81,11 +79,13 @@ func (e *exchange) trySend() bool {
 	if c.state == dialing || c.state == authenticating && e.needsAuthentication {
 		return false
 	}
-	if err := c.socket.Send(e.payload); err != nil {
+	if frame := (protocol.Frame{CallID: e.id, Message: e.message}); e.isSubmit || e.isHedge {
+		c.requests.Send(frame)
+	} else if err := c.sendFrame(frame); err != nil {
 		e.finish(nil, err)
 		return true
 	}
-	e.wasSent, e.payload = true, nil
+	e.wasSent, e.message = true, nil
 	if e.isSubmit {
 		c.set.counters.submits.Add(1)
 	} else if e.isHedge {
@@ -95,6 +95,26 @@ func (e *exchange) trySend() bool {
 		c.unansweredSince, c.isUnanswered = c.set.env.Now(), true
 	}
 	return true
+}
+
+func (c *Connection) sendFrame(frame protocol.Frame) error {
+	payload, err := wire.Encode(&frame)
+	if err != nil {
+		return err
+	}
+	return c.socket.Send(payload)
+}
+
+// sendRequests takes a frame of c.requests. If a protocol.Cancel is lost, the peer only does needless work.
+func (c *Connection) sendRequests(frame protocol.Frame) {
+	if err := c.sendFrame(frame); err != nil {
+		for _, call := range frame.Unpack() {
+			if e := c.pending[call.CallID]; e != nil {
+				e.wasSent = false
+				e.finish(nil, err)
+			}
+		}
+	}
 }
 
 func (e *exchange) handleReply(message protocol.Message) {
@@ -126,8 +146,7 @@ func (e *exchange) handleReply(message protocol.Message) {
 // cancel ends the exchange if it is pending, and withdraws a request that the replica may have queued.
 func (e *exchange) cancel() {
 	if !e.hasEnded && e.wasSent && (e.isSubmit || e.isHedge) {
-		// If this is lost, the replica only does needless work.
-		_ = e.connection.socket.Send(wire.Marshal(&protocol.Frame{CallID: e.id, Message: &protocol.Cancel{}}))
+		e.connection.requests.Send(protocol.Frame{CallID: e.id, Message: &protocol.Cancel{}})
 	}
 	e.finish(nil, calling.ErrNoResponse)
 }
@@ -142,7 +161,7 @@ func (e *exchange) cancelIfUnsent() {
 func (e *exchange) finish(reply protocol.Message, err error) {
 	if !e.hasEnded {
 		delete(e.connection.pending, e.id)
-		e.hasEnded, e.reply, e.err, e.payload = true, reply, err, nil
+		e.hasEnded, e.reply, e.err, e.message = true, reply, err, nil
 		e.connection.set.env.After(0, e.onEnd)
 	}
 }

@@ -6,13 +6,11 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/testing/envtest"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 func TestRotationsGiveAHostNoFurtherAccount(t *testing.T) {
 	log := envtest.NewReplica(t).Source
 	log.Execute(log.SignEnroll("first"), log.SignEnroll("other"))
-	getKey := func(label string) schema.PublicKey { return schema.PublicKeyOf(verifytest.DeriveKey(label)) }
 	log.Execute(log.Sign("first", &schema.RotateHostKey{NewKey: getKey("second")}, "second"))
 	log.Execute(log.Sign("second", &schema.RotateHostKey{NewKey: getKey("third")}, "third"))
 	for label, expected := range map[string]admission.Account{

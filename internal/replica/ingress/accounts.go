@@ -4,14 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
-// A request is charged to the connection that submits it, since anyone can replay another author's.
-// See journal/host-isolation.md.
+// A request is charged to the connection that submits it, since anyone can replay another author's. A granted relay
+// names that connection, within its own share. See journal/host-isolation.md and journal/relay-shares.md.
 const (
 	// unenrolledAccount is shared by the connections whose keys are not enrolled, since anyone can create keys.
 	unenrolledAccount admission.Account = "unenrolled keys"
@@ -21,6 +22,9 @@ const (
 	minBacklogCharge = 640
 	// minUnenrolledCharge lets those connections hold 32,768.
 	minUnenrolledCharge = 4096
+	// relayedRefusalDelay is how long a relayed request that has added no entry keeps its slot. That bounds the rate of those for
+	// each host and each relay. The refusals of a direct caller pause its connection instead, which would stop a relay's other hosts.
+	relayedRefusalDelay = 100 * time.Millisecond
 )
 
 // GetAccount returns the account of a key that the log knows. A host keeps it when it rotates its key.
@@ -38,57 +42,92 @@ func getBacklogCharge(account admission.Account, encoded []byte) int {
 	return max(len(encoded), minBacklogCharge)
 }
 
-// reserveBacklog charges account for one waiter of the request encoded.
-func (i *Intake) reserveBacklog(account admission.Account, encoded []byte) *schema.Refusal {
-	if i.backlog.Reserve(account, getBacklogCharge(account, encoded), maxBacklogBytes) {
+// A backlog divides maxBacklogBytes among direct accounts and relays, and what a relay may hold among its accounts.
+type backlog struct {
+	total   fairshare.Budget[admission.Payer]
+	byRelay map[admission.Account]*fairshare.Budget[admission.Account]
+}
+
+// getShare returns the key of payer in backlog.total.
+func getShare(payer admission.Payer) admission.Payer {
+	if payer.Relay != "" {
+		payer.Account = ""
+	}
+	return payer
+}
+
+func (b *backlog) reserve(payer admission.Payer, encoded []byte) bool {
+	charge := getBacklogCharge(payer.Account, encoded)
+	if payer.Relay == "" {
+		return b.total.Reserve(payer, charge, maxBacklogBytes)
+	}
+	accounts := b.byRelay[payer.Relay]
+	if accounts == nil {
+		accounts = new(fairshare.Budget[admission.Account])
+	}
+	if !accounts.Reserve(payer.Account, charge, (maxBacklogBytes-b.total.GetTotal()+accounts.GetTotal())/2) {
+		return false
+	}
+	b.byRelay[payer.Relay] = accounts
+	return b.total.Reserve(getShare(payer), charge, maxBacklogBytes) // It has room for all of the capacity of accounts.
+}
+
+func (b *backlog) release(payer admission.Payer, encoded []byte) {
+	charge := getBacklogCharge(payer.Account, encoded)
+	b.total.Release(getShare(payer), charge)
+	if accounts := b.byRelay[payer.Relay]; accounts != nil {
+		if accounts.Release(payer.Account, charge); accounts.GetTotal() == 0 {
+			delete(b.byRelay, payer.Relay)
+		}
+	}
+}
+
+// reserveBacklog charges payer for one waiter of the request encoded.
+func (i *Intake) reserveBacklog(payer admission.Payer, encoded []byte) *schema.Refusal {
+	if i.backlog.reserve(payer, encoded) {
 		return nil
 	}
 	retryAfter := min(max(i.EstimateWait()/4, time.Second), 10*time.Second)
-	return protocol.RefuseFor(retryAfter, schema.Overloaded, "%s has a backlog of %d requests, and the share of %s is full", i.Name, len(i.submissions), account)
-}
-
-func (i *Intake) releaseBacklog(account admission.Account, encoded []byte) {
-	i.backlog.Release(account, getBacklogCharge(account, encoded))
+	return protocol.RefuseFor(retryAfter, schema.Overloaded, "%s has a backlog of %d requests, and the share of %s is full", i.Name, len(i.submissions), payer.Account)
 }
 
 // chargeAuthor moves the unenrolled waiters of a valid, new request to an account of its author, so that
 // a host that connects anonymously delays no enrolment.
 func (i *Intake) chargeAuthor(s *submission) *schema.Refusal {
 	view := i.Executor.GetView()
-	for index := range s.waiters {
-		unenrolled := &s.waiters[index]
-		if unenrolled.account != unenrolledAccount {
+	for _, unenrolled := range s.waiters {
+		if unenrolled.payer.Account != unenrolledAccount {
 			continue
 		}
 		if _, isLogged := view.FindRequest(&s.Verified); isLogged {
 			return nil
 		}
-		account := "unenrolled keys of " + GetAccount(view, s.Verified.Author)
-		refusal := i.reserveBacklog(account, s.Encoded)
+		payer := admission.Payer{Relay: unenrolled.payer.Relay, Account: "unenrolled keys of " + GetAccount(view, s.Verified.Author)}
+		refusal := i.reserveBacklog(payer, s.Encoded)
 		if refusal != nil {
 			return refusal
 		}
-		i.releaseBacklog(unenrolled.account, s.Encoded)
-		unenrolled.account = account
+		i.backlog.release(unenrolled.payer, s.Encoded)
+		unenrolled.payer = payer
 	}
 	return nil
 }
 
-// pushTicket adds s to its queue under account. It has a ticket for each waiter's account, so that nobody
+// pushTicket adds s to its queue under payer. It has a ticket for each waiter's payer, so that nobody
 // can delay a request by submitting it first, behind a backlog of their own.
-func (s *submission) pushTicket(account admission.Account) {
-	if slices.ContainsFunc(s.tickets, func(ticket *admission.Ticket[*submission]) bool { return ticket.Account() == account }) {
+func (s *submission) pushTicket(payer admission.Payer) {
+	if slices.ContainsFunc(s.tickets, func(ticket *admission.Ticket[*submission]) bool { return ticket.GetPayer() == payer }) {
 		return
 	}
 	priority := schema.PriorityService
 	if s.admitted {
 		priority = s.Verified.Operation.Priority()
 	}
-	s.tickets = append(s.tickets, s.queue.PushAt(s, account, priority, s.deadline, s.position))
+	s.tickets = append(s.tickets, s.queue.Push(s, payer, priority, s.deadline, s.position))
 }
 
 // popSubmission returns the next submission of queue, with only the ticket that is in flight, or nil.
-func popSubmission(queue *admission.Queue[*submission]) *submission {
+func popSubmission(queue *admission.SharedQueue[*submission]) *submission {
 	popped := queue.Pop()
 	if popped == nil {
 		return nil
@@ -103,9 +142,39 @@ func popSubmission(queue *admission.Queue[*submission]) *submission {
 	return s
 }
 
-func (s *submission) releaseTickets(isUseful bool) {
+func (i *Intake) releaseTickets(s *submission, isUseful bool) {
 	for _, ticket := range s.tickets {
-		ticket.Release(isUseful)
+		if isUseful || !ticket.IsInFlight() || ticket.GetPayer().Relay == "" {
+			ticket.Release(isUseful)
+			continue
+		}
+		ticket.Value = nil
+		i.Scheduler.After(relayedRefusalDelay, func() {
+			ticket.Release(false)
+			i.admitting.Request(i.Scheduler, i.startAdmission)
+			i.forwarding.Request(i.Scheduler, i.fillWindow)
+		})
 	}
-	s.queue, s.tickets = nil, nil
+	s.queue, s.tickets = nil, s.tickets[:0]
+}
+
+// isAbandoned reports whether every call for s is cancelled.
+func (s *submission) isAbandoned() bool {
+	return !slices.ContainsFunc(s.waiters, func(w *waiter) bool { return !w.isCancelled })
+}
+
+// isDroppable reports whether an admitted submission that has not been forwarded is no longer needed. A removal or a
+// control request still is, since its caller may have gone because it is shutting down.
+func (s *submission) isDroppable() bool {
+	return s.isAbandoned() && s.Verified.Operation.Priority() == schema.PriorityService
+}
+
+// dropSubmission ends an abandoned submission. Other replicas may commit its request.
+func (i *Intake) dropSubmission(s *submission) {
+	for _, ticket := range s.tickets {
+		ticket.Abandon()
+	}
+	s.tickets = nil
+	i.counters.DroppedCount++
+	i.finishSubmission(s, nil)
 }

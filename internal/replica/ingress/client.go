@@ -1,8 +1,11 @@
 package ingress
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state"
@@ -16,68 +19,131 @@ const maxUnenrolledSubmissions = 1024
 type Client struct {
 	intake *Intake
 	key    schema.PublicKey
-	// account is empty until the key has submitted a request while enrolled.
-	account admission.Account
-	// awaited holds the call IDs of the submissions that are neither answered nor cancelled.
-	awaited         map[uint64]bool
+	// payer is that of the connection's own calls in the state of payerSlot. Its Relay is set if key is a granted relay's.
+	payer     admission.Payer
+	payerSlot uint64
+	// awaited holds the calls that are neither answered nor cancelled, by ID.
+	awaited         map[uint64]*waiter
 	submissionCount int
 }
 
 // NewClient returns the Client of a connection that has proved key, which is zero if it is anonymous.
 func (i *Intake) NewClient(key schema.PublicKey) *Client {
-	return &Client{intake: i, key: key, awaited: map[uint64]bool{}}
+	return &Client{intake: i, key: key, awaited: map[uint64]*waiter{}}
 }
 
-// Cancel suppresses the reply to the call id, and drops its request if that is still queued.
-func (c *Client) Cancel(id uint64) { delete(c.awaited, id) }
+// Cancel suppresses the reply to the call id, and drops its request if that is queued and no longer needed.
+func (c *Client) Cancel(id uint64) {
+	if w := c.awaited[id]; w != nil {
+		delete(c.awaited, id)
+		w.isCancelled = true
+		if s := w.submission; s.admitted && !s.inWindow && s.isDroppable() {
+			c.intake.dropSubmission(s)
+		}
+	}
+}
 
 // Close cancels all calls. The Client must not be used afterwards.
-func (c *Client) Close() { c.awaited = nil }
+func (c *Client) Close() {
+	for _, id := range slices.Sorted(maps.Keys(c.awaited)) {
+		c.Cancel(id)
+	}
+}
 
-// GetAccount is evaluated for each call, since a host enrols or is revoked on an open connection.
-func (c *Client) GetAccount() admission.Account {
-	view := c.intake.Executor.GetView()
-	if !view.MayReadNames(c.key) {
-		return unenrolledAccount
+// getPayer follows the state, since a host enrols, is revoked or loses its grant on an open connection.
+func (c *Client) getPayer() admission.Payer {
+	if view := c.intake.Executor.GetView(); c.payer.Account == "" || c.payerSlot != view.Seal().Slot {
+		c.payer, c.payerSlot = admission.Payer{Account: getCallerAccount(view, c.key)}, view.Seal().Slot
+		if _, isRelay := view.FindRelay(c.key); isRelay {
+			c.payer.Relay = c.payer.Account
+		}
 	}
-	if c.account == "" {
-		c.account = GetAccount(view, c.key)
+	return c.payer
+}
+
+// GetAccount returns the account of the connection's key.
+func (c *Client) GetAccount() admission.Account { return c.getPayer().Account }
+
+// IsRelay reports whether the connection's key is that of a granted relay.
+func (c *Client) IsRelay() bool { return c.getPayer().Relay != "" }
+
+// getCallerAccount is GetAccount for any key. Those that are not enrolled share one account.
+func getCallerAccount(view *state.View, key schema.PublicKey) admission.Account {
+	if name, isHost := view.FindHost(key); isHost {
+		return admission.Account("host " + name)
 	}
-	return c.account
+	if view.MayReadNames(key) {
+		return GetAccount(view, key)
+	}
+	return unenrolledAccount
 }
 
 // GetOwnerAccount is GetAccount for any key. A retired key shares the account of its owner, and unknown keys share one.
 func GetOwnerAccount(view *state.View, key schema.PublicKey) admission.Account {
-	switch owner := view.GetKeyOwner(key); {
-	case view.MayReadNames(key):
-		return GetAccount(view, key)
-	case owner != "":
+	account := getCallerAccount(view, key)
+	if owner := view.GetKeyOwner(key); account == unenrolledAccount && owner != "" {
 		return admission.Account("host " + owner)
-	default:
-		return unenrolledAccount
 	}
+	return account
 }
 
 // Submit either returns a refusal, or calls reply with an Accepted and later with the result.
 func (c *Client) Submit(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
+	return c.startCall(encoded, &waiter{client: c, payer: c.getPayer(), key: c.key, callID: id, reply: reply})
+}
+
+// Hedge is Submit for a protocol.Hedge.
+func (c *Client) Hedge(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
+	if refusal := c.intake.checkHedge(); refusal != nil {
+		return refusal
+	}
+	return c.Submit(id, encoded, reply)
+}
+
+// SubmitRelayed is Submit or Hedge with signed permanent refusals. Only a granted relay selects the account.
+func (c *Client) SubmitRelayed(id uint64, call *protocol.RelayedSubmit, reply func(protocol.Message)) *schema.Refusal {
+	if call.IsHedge {
+		if refusal := c.intake.checkHedge(); refusal != nil {
+			return refusal
+		}
+	}
+	w := &waiter{client: c, payer: c.getPayer(), key: c.key, callID: id, relayed: call, reply: reply}
+	if w.payer.Relay != "" {
+		w.payer.Account, w.key = getCallerAccount(c.intake.Executor.GetView(), call.Host), call.Host
+	}
+	return c.startCall(call.Request, w)
+}
+
+func (c *Client) startCall(encoded []byte, w *waiter) *schema.Refusal {
 	if refusal := c.intake.CheckQuorum(); refusal != nil {
 		return refusal
 	}
-	account := c.GetAccount()
-	if account == unenrolledAccount && c.submissionCount >= maxUnenrolledSubmissions {
+	if c.payer.Account == unenrolledAccount && c.submissionCount >= maxUnenrolledSubmissions {
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "the connection has %d unanswered requests", c.submissionCount)
 	}
-	refusal := c.intake.submitRequest(encoded, waiter{c, account, id, func(message protocol.Message) {
-		c.submissionCount--
-		if c.awaited[id] {
-			delete(c.awaited, id)
-			reply(message)
-		}
-	}})
-	if refusal == nil {
-		c.submissionCount++
-		c.awaited[id] = true
-		reply(&protocol.Accepted{})
+	c.Cancel(w.callID) // A call replaces one with the same ID.
+	if refusal := c.intake.submitRequest(encoded, w); refusal != nil {
+		return refusal
 	}
-	return refusal
+	c.submissionCount++
+	c.awaited[w.callID] = w
+	w.reply(&protocol.Accepted{})
+	return nil
+}
+
+// finishCall gives w its final reply. A temporary refusal needs no signature, since a relay could as well drop the call.
+func (c *Client) finishCall(w *waiter, reply protocol.Message) {
+	c.submissionCount--
+	if w.isCancelled {
+		return
+	}
+	delete(c.awaited, w.callID)
+	refused, isRefused := reply.(*protocol.Refused)
+	if !isRefused || w.relayed == nil || refused.Code.Temporary() {
+		w.reply(reply)
+		return
+	}
+	i := c.intake
+	genesis, self, key := i.GetChain().GenesisHash(), i.Peers.GetSelf(), i.Keys.Signing
+	i.Scheduler.Go(sched.Urgent, func() { reply = protocol.SignRefusal(genesis, self, key, w.relayed, &refused.Refusal) }, func() { w.reply(reply) })
 }

@@ -59,7 +59,7 @@ func (s *submission) needsOrigin() bool { return s.isCertificate() && !s.IsContr
 // awaitsPublication reports whether the reply waits for the peers to get a checkpoint with the entry, although
 // the receipt needs no origin signature. None can be signed once the quorum is lost.
 func (s *submission) awaitsPublication() bool {
-	return !s.isCertificate() && slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.client != nil })
+	return !s.isCertificate() && slices.ContainsFunc(s.waiters, func(w *waiter) bool { return w.client != nil })
 }
 
 func (s *submission) selectLane() issuer.Lane {

@@ -4,6 +4,8 @@
 // Invariants:
 //   - A call that is accepted and not cancelled gets at most one final reply.
 //   - A request is verified before it is forwarded, and its receipt is under a committed head.
-//   - The backlog is bounded, and each waiter is charged to an account until it is answered.
+//   - The backlog is bounded, and each waiter is charged to an account until it is answered. A relay's accounts share
+//     one bound, and a connection can cancel only its own calls.
+//   - A request that has not been forwarded is dropped once all its calls are cancelled, unless it is a removal or a control request.
 //   - Control requests have a queue and a window of their own, so service requests cannot starve them.
 package ingress

@@ -23,7 +23,7 @@ func TestStalledRequestsAreSignedEarlyOnlyAtALightLoad(t *testing.T) {
 		f.intake.Signer = counter
 		batch := &ordering.Batch{Slot: f.intake.Executor.GetSlot() + 1}
 		for number := range requestCount {
-			s := f.intake.addWaiter([]byte{byte(number)}, waiter{})
+			s := f.intake.addWaiter([]byte{byte(number)}, &waiter{})
 			s.inWindow, s.Verified.Request = true, &schema.Request{Operation: new(schema.Issue)}
 			batch.Digests = append(batch.Digests, s.Digest)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -31,7 +32,9 @@ const (
 // Config holds the inputs of an Intake.
 type Config struct {
 	env.Env
+	Keys  *keystore.Store
 	Peers interface {
+		GetSelf() schema.MemberID
 		BroadcastDeferred(message peermsg.Message)
 		GetCommonWait() time.Duration
 		ListResponsiveMembers() []*peers.Peer
@@ -53,8 +56,6 @@ type Config struct {
 		SignEarly(targets []issuer.Target)
 		SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error))
 	}
-	// AreNamesBehind, unless nil, reports whether resolvers need the processor time that requests take.
-	AreNamesBehind func() bool
 	// CheckQuorum returns a refusal unless control requests can be ordered.
 	CheckQuorum func() *schema.Refusal
 	// CheckServing returns a refusal unless service requests are admitted.
@@ -62,8 +63,6 @@ type Config struct {
 	// ConfirmHead calls done, with nil once a quorum has confirmed that the Executor's view holds every
 	// entry that was committed before the call.
 	ConfirmHead func(done func(*schema.Refusal))
-	// SetBacklogged, if not nil, is told whether a Hedge would be declined.
-	SetBacklogged func(bool)
 }
 
 // The Intake is the entry replica's path from a request's arrival to its execution: check it,
@@ -72,14 +71,14 @@ type Intake struct {
 	Config
 	// submissions holds every unanswered request by the digest of its encoding.
 	submissions map[schema.Hash]*submission
-	backlog     fairshare.Budget[admission.Account]
+	backlog     backlog
 
-	unverified admission.Queue[*submission]
+	unverified admission.SharedQueue[*submission]
 	admitting  sched.DeferredCall
 	jobCount   int
 	signatures state.SignatureCache
 
-	queue, controlQueue admission.Queue[*submission]
+	queue, controlQueue admission.SharedQueue[*submission]
 	forwarding          sched.DeferredCall
 	sweepStart          time.Duration
 	// forwarded and control hold what has left the queues and has not been executed.
@@ -100,13 +99,15 @@ type Intake struct {
 // Counters describe the requests for which this replica was the entry.
 type Counters struct {
 	CommittedCount, RefusedCount, OverdueCount uint64
+	// DroppedCount requests were ended because all their callers had gone.
+	DroppedCount uint64
 	// Durations holds the time from the arrival of each committed request to its answer.
 	Durations histogram.Histogram
 }
 
 // Init prepares an empty Intake.
 func (i *Intake) Init(config Config) {
-	i.Config = config
+	i.Config, i.backlog.byRelay = config, map[admission.Account]*fairshare.Budget[admission.Account]{}
 	i.completion = completion{Config: &i.Config, finishSubmission: i.finishSubmission}
 }
 
@@ -130,12 +131,12 @@ func (i *Intake) CountUnanswered() int { return len(i.submissions) }
 // A submission is a request together with those who wait for it.
 type submission struct {
 	ordering.Request
-	waiters []waiter
+	waiters []*waiter
 	// admitted is set once Verified is valid.
 	admitted                      bool
 	arrivedAt, deadline, position time.Duration
 	// queue is the one in which its tickets wait, or nil.
-	queue   *admission.Queue[*submission]
+	queue   *admission.SharedQueue[*submission]
 	tickets []*admission.Ticket[*submission]
 	// isReplay says that it was in the log before it entered the window, and is no failover.
 	isReplay bool
@@ -148,24 +149,30 @@ type submission struct {
 	result
 }
 
-// A waiter gets exactly one final reply.
+// A waiter is one call for a submission. It gets exactly one final reply, unless it is cancelled.
 type waiter struct {
-	// client is nil for the replica's own requests, which are charged to no account.
-	client  *Client
-	account admission.Account
-	callID  uint64
-	reply   func(protocol.Message)
+	submission *submission
+	// client is nil for the replica's own requests, which have no payer.
+	client *Client
+	payer  admission.Payer
+	callID uint64
+	// key is that of the caller's connection, to this replica or to a relay.
+	key schema.PublicKey
+	// relayed is set if permanent refusals are signed for that call.
+	relayed     *protocol.RelayedSubmit
+	isCancelled bool
+	reply       func(protocol.Message)
 }
 
 // submitRequest takes a client's request, and refuses it at once if its share of the backlog is full.
-func (i *Intake) submitRequest(encoded []byte, from waiter) *schema.Refusal {
-	refusal := i.reserveBacklog(from.account, encoded)
+func (i *Intake) submitRequest(encoded []byte, from *waiter) *schema.Refusal {
+	refusal := i.reserveBacklog(from.payer, encoded)
 	if refusal != nil {
 		return refusal
 	}
 	if added := i.addWaiter(encoded, from); added != nil {
 		added.queue = &i.unverified
-		added.pushTicket(from.account)
+		added.pushTicket(from.payer)
 		i.admitting.Request(i.Scheduler, i.startAdmission)
 	}
 	return nil
@@ -173,18 +180,18 @@ func (i *Intake) submitRequest(encoded []byte, from waiter) *schema.Refusal {
 
 // SubmitOwn takes one of the replica's own requests, ahead of all queues.
 func (i *Intake) SubmitOwn(encoded []byte, reply func(protocol.Message)) {
-	if added := i.addWaiter(encoded, waiter{reply: reply}); added != nil {
+	if added := i.addWaiter(encoded, &waiter{reply: reply}); added != nil {
 		i.checkSubmissions([]*submission{added}, func() {})
 	}
 }
 
 // addWaiter returns a new submission, or nil if the waiter has joined an existing one.
-func (i *Intake) addWaiter(encoded []byte, from waiter) *submission {
+func (i *Intake) addWaiter(encoded []byte, from *waiter) *submission {
 	digest := sha256.Sum256(encoded)
 	if existing := i.submissions[digest]; existing != nil {
-		existing.waiters = append(existing.waiters, from)
+		existing.waiters, from.submission = append(existing.waiters, from), existing
 		if existing.queue != nil {
-			existing.pushTicket(from.account)
+			existing.pushTicket(from.payer)
 			i.admitting.Request(i.Scheduler, i.startAdmission)
 			i.forwarding.Request(i.Scheduler, i.fillWindow)
 		}
@@ -194,13 +201,12 @@ func (i *Intake) addWaiter(encoded []byte, from waiter) *submission {
 		i.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
 		i.estimator.resume(i.Scheduler.Now())
 	}
-	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []waiter{from}, arrivedAt: i.Scheduler.Now()}
-	i.submissions[digest] = added
+	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, arrivedAt: i.Scheduler.Now()}
+	i.submissions[digest], from.submission = added, added
 	return added
 }
 
 func (i *Intake) startAdmission() {
-	i.reportBacklog()
 	for i.jobCount < maxAdmissionJobs {
 		var chunk []*submission
 		for len(chunk) < ordering.VerificationChunk {
@@ -237,7 +243,7 @@ func (i *Intake) checkSubmissions(chunk []*submission, done func()) {
 	}, func() {
 		for j, s := range chunk {
 			if s.needsCurrentView(refusals[j]) {
-				s.releaseTickets(false)
+				i.releaseTickets(s, false)
 				i.unconfirmed = append(i.unconfirmed, s)
 			} else {
 				i.admitSubmission(s, refusals[j])
@@ -287,13 +293,16 @@ func (i *Intake) admitSubmission(s *submission, refusal *schema.Refusal) {
 	if refusal == nil {
 		refusal = i.chargeAuthor(s)
 	}
-	s.releaseTickets(refusal == nil)
+	i.releaseTickets(s, refusal == nil && !s.isDroppable())
 	if refusal != nil {
 		i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
 		return
 	}
 	s.admitted = true
 	switch {
+	case s.isDroppable():
+		i.dropSubmission(s)
+		return
 	case s.waiters[0].client == nil:
 		i.moveToWindow(s)
 		return
@@ -303,17 +312,17 @@ func (i *Intake) admitSubmission(s *submission, refusal *schema.Refusal) {
 		s.queue = &i.queue
 	}
 	for _, w := range s.waiters {
-		s.pushTicket(w.account)
+		s.pushTicket(w.payer)
 	}
 }
 
-// finishSubmission answers a submission's waiters and frees its slot in the window.
+// finishSubmission answers a submission's waiters and frees its slot in the window. Reply is nil if all are cancelled.
 func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
 	if i.submissions[s.Digest] != s {
 		return
 	}
 	delete(i.submissions, s.Digest)
-	s.releaseTickets(s.executed && !s.isReplay)
+	i.releaseTickets(s, s.executed && !s.isReplay)
 	if s.inWindow {
 		s.inWindow = false
 		i.windowRequests--
@@ -321,26 +330,29 @@ func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
 		i.estimator.observeAnswer(i.Scheduler.Now(), s.forwardedAt)
 		i.forwarding.Request(i.Scheduler, i.fillWindow)
 	}
-	if refused, isRefused := reply.(*protocol.Refused); isRefused {
+	switch reply := reply.(type) {
+	case *protocol.Refused:
 		i.counters.RefusedCount++
-		i.logUnauthorized(&s.Verified, &refused.Refusal)
-	} else {
+		i.logUnauthorized(&s.Verified, &reply.Refusal)
+	case *protocol.Committed:
 		i.counters.CommittedCount++
 		i.counters.Durations.Observe(i.Scheduler.Now() - s.arrivedAt)
 	}
 	for _, w := range s.waiters {
-		if w.client != nil {
-			i.releaseBacklog(w.account, s.Encoded)
+		if w.client == nil {
+			w.reply(reply)
+		} else {
+			i.backlog.release(w.payer, s.Encoded)
+			w.client.finishCall(w, reply)
 		}
-		w.reply(reply)
 	}
 }
 
 // ReviewSubmissions ends the requests that were replayed, have become invalid or lack a quorum.
 func (i *Intake) ReviewSubmissions() {
-	i.reportBacklog()
 	i.unverified.TrackInteractiveAccounts(i.Scheduler.Now())
 	i.queue.TrackInteractiveAccounts(i.Scheduler.Now())
+	i.controlQueue.TrackInteractiveAccounts(i.Scheduler.Now())
 	i.estimator.sampleDrainRate(i.Scheduler.Now(), i.hasBacklog())
 	for _, s := range i.control {
 		// Members do not time a request that has become invalid, so it would never be executed.

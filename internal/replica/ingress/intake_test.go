@@ -45,19 +45,21 @@ func (f *fixture) initIntake() {
 	signer.Init(signing.Config{Env: f.Env})
 	checkQuorum := func() *schema.Refusal { return f.quorumRefusal }
 	f.intake.Init(Config{
-		Env: f.Env, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
+		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
 		CheckQuorum: checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
 	})
+}
+
+func (f *fixture) recordReply(reply protocol.Message) {
+	if _, isAccepted := reply.(*protocol.Accepted); !isAccepted {
+		f.replies = append(f.replies, reply)
+	}
 }
 
 // submitRequest makes call 1 of a new, anonymous Client.
 func (f *fixture) submitRequest(encoded []byte) *Client {
 	client := f.intake.NewClient(schema.PublicKey{})
-	refusal := client.Submit(1, encoded, func(reply protocol.Message) {
-		if _, isAccepted := reply.(*protocol.Accepted); !isAccepted {
-			f.replies = append(f.replies, reply)
-		}
-	})
+	refusal := client.Submit(1, encoded, f.recordReply)
 	if refusal != nil {
 		f.RequireNoError(refusal)
 	}
@@ -66,7 +68,7 @@ func (f *fixture) submitRequest(encoded []byte) *Client {
 
 func (f *fixture) requireEmptyBacklog(t *testing.T) {
 	t.Helper()
-	if count, charge := f.intake.CountUnanswered(), f.intake.backlog.GetTotal(); count != 0 || charge != 0 || f.intake.windowRequests != 0 {
+	if count, charge := f.intake.CountUnanswered(), f.intake.backlog.total.GetTotal(); count != 0 || charge != 0 || f.intake.windowRequests != 0 {
 		t.Errorf("backlog has %d requests, charge %d and window %d, expected 0", count, charge, f.intake.windowRequests)
 	}
 }

@@ -9,12 +9,12 @@ import (
 )
 
 func TestOnlyAccountsWithFewRequestsSignInTheInteractiveLane(t *testing.T) {
-	var queue admission.Queue[*submission]
+	var queue admission.SharedQueue[*submission]
 	submitRequests := func(account admission.Account, count int) (last *submission) {
 		for range count {
 			last = &submission{queue: &queue}
 			last.Verified.Request = &schema.Request{Operation: &schema.Issue{}}
-			last.pushTicket(account)
+			last.pushTicket(admission.Payer{Account: account})
 		}
 		return last
 	}

@@ -26,6 +26,6 @@ func (s *indexSet) hasIndex(index int64) bool {
 // isFailover reports whether the author of the request at index asks this replica for it for the first
 // time, as a host does whose entry replica has failed. Any other replay is waste.
 func (c *completion) isFailover(s *submission, index int64) bool {
-	isAuthor := func(w waiter) bool { return w.client != nil && w.client.key == s.Verified.Author }
+	isAuthor := func(w *waiter) bool { return w.client != nil && w.key == s.Verified.Author }
 	return !c.served.hasIndex(index) && slices.ContainsFunc(s.waiters, isAuthor)
 }

@@ -17,16 +17,6 @@ import (
 // maxControlInFlight leaves part of the watch quota for the replica's own requests.
 const maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
 
-// yieldingWindowRequests bounds the window while names are behind. See journal/sync-pacing.md.
-const yieldingWindowRequests = 128
-
-func (i *Intake) getWindowLimit() int {
-	if i.AreNamesBehind != nil && i.AreNamesBehind() {
-		return min(i.windowLimit.Get(), yieldingWindowRequests)
-	}
-	return i.windowLimit.Get()
-}
-
 // fillWindow fills the windows from the queues.
 func (i *Intake) fillWindow() {
 	for len(i.control) < maxControlInFlight {
@@ -37,7 +27,7 @@ func (i *Intake) fillWindow() {
 		i.moveToWindow(s)
 	}
 	first, maxUnexecuted := len(i.forwarded), min(i.computeMaxUnexecuted(i.countLoad()), admission.WindowRequests)
-	for i.windowRequests < i.getWindowLimit() && i.unexecutedBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
+	for i.windowRequests < i.windowLimit.Get() && i.unexecutedBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
 		s := popSubmission(&i.queue)
 		if s == nil {
 			break
@@ -48,24 +38,17 @@ func (i *Intake) fillWindow() {
 	i.completion.flush()
 }
 
-// finishIfCancelled ends a submission whose calls are all cancelled, and reports whether it has.
-func (i *Intake) finishIfCancelled(s *submission) bool {
-	isCancelled := !slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.client == nil || w.client.awaited[w.callID] })
-	if isCancelled {
-		i.finishSubmission(s, &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "the call was cancelled")})
-	}
-	return isCancelled
-}
-
 // moveToWindow moves a submission from its queue into its window.
 func (i *Intake) moveToWindow(s *submission) {
-	if i.finishIfCancelled(s) {
+	index, isLogged := i.Executor.GetView().FindRequest(&s.Verified)
+	if isLogged && s.isAbandoned() {
+		i.dropSubmission(s)
 		return
 	}
 	s.inWindow, s.forwardedAt = true, i.Scheduler.Now()
 	i.windowRequests++
-	switch index, logged := i.Executor.GetView().FindRequest(&s.Verified); {
-	case logged:
+	switch {
+	case isLogged:
 		s.isReplay = !i.completion.isFailover(s, index)
 		i.completion.addExecuted(s, index)
 	case s.IsControl():
@@ -131,7 +114,9 @@ func (i *Intake) ObserveCommit(head *schema.Head) { i.completion.observeCommit(h
 // batches may also have refused a request, which must not be sent again once its author has had that answer from others.
 func (i *Intake) ObserveReplay() {
 	for _, s := range slices.Concat(i.forwarded, i.control) {
-		i.finishIfCancelled(s)
+		if s.isAbandoned() {
+			i.dropSubmission(s)
+		}
 	}
 	i.removeExecuted()
 	i.completeLogged(len(i.forwarded))

@@ -70,8 +70,7 @@ type Config struct {
 	// OnFailure is called once, on the loop, when the Node has stopped for good. It then answers only
 	// calls for its status and for what is already signed.
 	OnFailure func(error)
-	// SetBacklogged is that of ingress.Config, and DeclinesHedge that of names.ServerConfig.
-	SetBacklogged func(bool)
+	// DeclinesHedge is that of names.ServerConfig.
 	DeclinesHedge func(names.Hedge) bool
 }
 

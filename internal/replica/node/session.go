@@ -23,6 +23,8 @@ const (
 	// One connection may make queryBurst calls at once and queryRate per second, of those that
 	// cost the replica more than they cost the caller.
 	queryRate, queryBurst = 200, 1000
+	// A granted relay asks for its hosts, and may make relayQueryFactor times as many.
+	relayQueryFactor = 10
 	// keysPerQuery keys in a GetKeyAccounts count as one further query.
 	keysPerQuery = 64
 	// maxLogReads bounds the calls that read the log at one time. One account gets at most half.
@@ -84,6 +86,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.client.Submit(id, call.Request, reply)
 	case *protocol.Hedge:
 		return s.client.Hedge(id, call.Request, reply)
+	case *protocol.RelayedSubmit:
+		return s.client.SubmitRelayed(id, call, reply)
 	case *protocol.Cancel:
 		s.client.Cancel(id)
 		return nil
@@ -92,8 +96,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	case *protocol.HeartbeatColumn:
 		return s.recordColumn(call, reply)
 	}
-	if !s.queries.AllowN(time.Time{}.Add(n.scheduler.Now()), 1) {
-		return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", queryRate)
+	if refusal := s.chargeQuery(); refusal != nil {
+		return refusal
 	}
 	switch call := call.(type) {
 	case *protocol.GetChain:
@@ -134,6 +138,20 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.getRevocationList(call.Query, reply)
 	default:
 		return schema.Refuse(schema.Malformed, "%T is not a call", call)
+	}
+	return nil
+}
+
+func (s *Session) chargeQuery() *schema.Refusal {
+	now, factor := time.Time{}.Add(s.node.scheduler.Now()), 1
+	if s.client.IsRelay() {
+		factor = relayQueryFactor
+	}
+	if s.queries.Burst() != factor*queryBurst {
+		s.queries = rate.NewLimiter(rate.Limit(factor*queryRate), factor*queryBurst)
+	}
+	if !s.queries.AllowN(now, 1) {
+		return protocol.RefuseFor(time.Second, schema.Overloaded, "more than %d queries per second on one connection", factor*queryRate)
 	}
 	return nil
 }

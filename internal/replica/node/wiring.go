@@ -56,10 +56,9 @@ func (n *Node) wireLifecycle(shared env.Env) {
 
 func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes ordering.StoredVotes) {
 	n.intake.Init(ingress.Config{
-		AreNamesBehind: func() bool { return n.names.IsBehind() },
-		Env:            shared, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
+		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		ConfirmHead: func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
-		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, SetBacklogged: n.config.SetBacklogged,
+		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
 	})
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{

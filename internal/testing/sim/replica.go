@@ -56,8 +56,8 @@ type Replica struct {
 	branch                      *branch
 	logSize                     int64
 	hasLostData, hasBeenLearner bool
-	// isBacklogged and declinesHedges replace the admission of package transport.
-	isBacklogged, declinesHedges bool
+	// declinesHedges replaces the admission of package transport.
+	declinesHedges bool
 }
 
 // AddReplica initializes a machine, as `septet replica init` does.
@@ -94,7 +94,7 @@ func (r *Replica) Start() {
 	opened, err := liar.Open(node.Config{
 		Name: r.Name, Genesis: c.Genesis, KeyDirectory: r.Keys, DataDirectory: r.Data, PeerHints: hints,
 		Scheduler: p, Network: p, Random: c.entropy, Logger: r.newLogger(), OnFailure: r.fail,
-		SetBacklogged: func(isBacklogged bool) { r.isBacklogged = isBacklogged }, DeclinesHedge: func(names.Hedge) bool { return r.declinesHedges },
+		DeclinesHedge: func(names.Hedge) bool { return r.declinesHedges },
 	})
 	if err != nil {
 		r.fail(err)
