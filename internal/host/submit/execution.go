@@ -122,7 +122,7 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 	sent := Result{Request: request, Signers: signers, IsByHost: hostKey != nil && request.Author == schema.PublicKeyOf(hostKey)}
 	mayBePublished := request.Path != nil // Another request may have published a shared signature.
 	options := peers.Options{
-		IsRedundant: true, OnSent: func() { mayBePublished = true },
+		Route: selectRoute(request.Operation), IsRedundant: true, OnSent: func() { mayBePublished = true },
 	}
 	e.checkClockSkew(e.scope, request.Operation, env.ThenRun(done, func() {
 		sentEpoch, needsCertificate := store.GetChain().Epoch(), e.request.NeedsCertificate
@@ -140,6 +140,17 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 			}
 		})
 	}))
+}
+
+// selectRoute sends the operations of hosts through relays. Those of admins and operators are few, and may revoke a relay.
+func selectRoute(operation schema.Operation) peers.Route {
+	switch operation.(type) {
+	case *schema.Issue, *schema.Register, *schema.Deregister, *schema.Release, *schema.Enroll, *schema.RotateHostKey,
+		*schema.RenewEnrolment, *schema.OpenIncarnation, *schema.MarkHostUp, *schema.MarkSenderUp:
+		return peers.ViaRelays
+	default:
+		return peers.Direct
+	}
 }
 
 // verifyCommit completes sent from the reply that claims to commit its request.
