@@ -23,6 +23,7 @@ const (
 	servicesPerResolver          = 100
 	lookupInterval               = 200 * time.Millisecond
 	commitsPerSecond             = 15
+	maxBatchSize                 = 4096
 	runDuration                  = 20 * time.Second
 )
 
@@ -53,6 +54,10 @@ type run struct {
 	err          error
 }
 
+func newRun(cluster *namestest.Cluster) *run {
+	return &run{cluster: cluster, tries: map[int64]trie.Trie{}, supersededAt: map[int64]time.Duration{}}
+}
+
 type host struct {
 	resolver *names.Resolver
 	client   *namestest.Client
@@ -62,7 +67,7 @@ type host struct {
 func runScenario(s scenario, options options) (result, error) {
 	clock, f := new(sched.Virtual), newFleet(s.instanceCount, options.instanceIDLength)
 	output := &link{clock: clock, bytesPerSecond: math.Inf(1)}
-	r := &run{cluster: namestest.NewCluster(clock, 10*time.Millisecond, output.attachServer), tries: map[int64]trie.Trie{}, supersededAt: map[int64]time.Duration{}}
+	r := newRun(namestest.NewCluster(clock, 10*time.Millisecond, output.attachServer))
 	r.commitChanges(s.listInitialEndpoints(f))
 	hosts := r.startHosts(clock, f, output)
 	output.bytesPerSecond, output.delays = options.bandwidth*1e6*measuredCount/resolverCount, nil
@@ -113,7 +118,7 @@ func (r *run) startHosts(clock *sched.Virtual, f *fleet, output *link) (hosts []
 func (r *run) commitChanges(changes []schema.Endpoint) {
 	log := r.cluster.Log
 	r.supersededAt[log.Head.Size] = r.cluster.Scheduler.Now()
-	for range changes {
+	for range min(len(changes), maxBatchSize) {
 		log.Append(&log.Head.Seal)
 	}
 	r.cluster.Commit(changes...)

@@ -61,8 +61,8 @@ func makeSweep(spread float64) func(*fleet, int) schema.Endpoint {
 }
 
 type fleet struct {
-	random           *rand.Rand
-	instanceIDLength int
+	random                         *rand.Rand
+	serviceCount, instanceIDLength int
 	// instances is sorted by service, largest first, and order is a permutation of its indexes.
 	instances []schema.InstanceName
 	order     []int
@@ -71,8 +71,11 @@ type fleet struct {
 func formatService(rank uint64) string { return fmt.Sprintf("freight-service-%d", rank) }
 
 func newFleet(instanceCount, instanceIDLength int) *fleet {
-	serviceCount := instanceCount / meanServiceSize
-	f := &fleet{random: rand.New(rand.NewPCG(1, 1)), instanceIDLength: instanceIDLength}
+	return newSkewedFleet(instanceCount, instanceCount/meanServiceSize, instanceIDLength)
+}
+
+func newSkewedFleet(instanceCount, serviceCount, instanceIDLength int) *fleet {
+	f := &fleet{serviceCount: serviceCount, random: rand.New(rand.NewPCG(1, 1)), instanceIDLength: instanceIDLength}
 	var totalWeight, weight float64
 	for rank := range serviceCount {
 		totalWeight += math.Pow(float64(rank+1), -sizeExponent)
@@ -110,7 +113,7 @@ func (f *fleet) redeployLargestService(index int) schema.Endpoint {
 
 // drawDependencies returns count distinct services, of which the large ones are the most likely.
 func (f *fleet) drawDependencies(count int) (services []string) {
-	popularity, isDrawn := rand.NewZipf(f.random, popularityExponent, 1, uint64(len(f.instances)/meanServiceSize-1)), map[uint64]bool{}
+	popularity, isDrawn := rand.NewZipf(f.random, popularityExponent, 1, uint64(f.serviceCount-1)), map[uint64]bool{}
 	for len(services) < count {
 		rank := popularity.Uint64()
 		if !isDrawn[rank] {
