@@ -3,15 +3,14 @@ package names_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -60,18 +59,17 @@ func (f *fleet) commitChanges(count int) {
 }
 
 // drawSelection returns the selection of a host that uses 100 distinct Zipf-distributed services.
-func (f *fleet) drawSelection(prefixBits int, sampled bool) trie.Selection {
-	sample := trie.Sample{Path: nametrie.Key(schema.InstanceName{Instance: fmt.Sprint(f.random.Int())}), MaxLeaves: nametrie.SampleSize}
+func (f *fleet) drawSelection() delta.Selection {
+	sample := delta.Sample{Path: nametrie.Key(schema.InstanceName{Instance: fmt.Sprint(f.random.Int())}), MaxLeaves: nametrie.SampleSize}
 	zipf, seen := rand.NewZipf(f.random, 1.01, 1, fleetServiceCount-1), map[uint64]bool{}
-	var selectors []trie.Selector
+	var selectors []delta.Selector
 	for len(selectors) < servicesPerHost {
 		if rank := zipf.Uint64(); !seen[rank] {
 			seen[rank] = true
-			prefix := trie.NewPrefix(nametrie.ServicePrefix(formatService(int(rank))).First(), prefixBits)
-			selectors = append(selectors, trie.Selector{Prefix: prefix, Sampled: sampled})
+			selectors = append(selectors, delta.Selector{Prefix: nametrie.ServicePrefix(formatService(int(rank))), Sampled: true})
 		}
 	}
-	return trie.NewSelection(sample).Update(selectors, nil)
+	return delta.NewSelection(sample).Update(selectors, nil)
 }
 
 // BenchmarkReplicaSync measures one replica's share of 40,000 resolvers over 15 s of virtual time,
@@ -85,7 +83,7 @@ func BenchmarkReplicaSync(b *testing.B) {
 			f := newFleet(clock)
 			server := f.Replicas[0].Server
 			for i := range resolverCount {
-				selection, session := f.drawSelection(128, true), server.NewSession()
+				selection, session := f.drawSelection(), server.NewSession()
 				request := names.SyncRequest{Nonce: new(schema.Hash), Held: &names.HeldSelection{Sample: selection.Sample(), Selectors: selection.Selectors()}}
 				var startSync func()
 				startSync = func() {
@@ -122,60 +120,6 @@ func BenchmarkReplicaSync(b *testing.B) {
 			b.ReportMetric(float64(after.ReplyBytes-before.ReplyBytes)/duration.Seconds()/1e6, "MB/s")
 		})
 	}
-}
-
-// BenchmarkPrefixLength compares what one host holds and receives if it follows its services by
-// prefixes of each length. Length 0 is the full mirror. Run it with -benchtime=1x.
-func BenchmarkPrefixLength(b *testing.B) {
-	const syncCount = 20
-	f := newFleet(new(sched.Virtual))
-	for _, c := range []struct {
-		bits    int
-		sampled bool
-	}{{0, false}, {8, false}, {12, false}, {16, false}, {128, false}, {128, true}} {
-		b.Run(fmt.Sprintf("bits=%d/sampled=%t", c.bits, c.sampled), func(b *testing.B) {
-			f.random = rand.New(rand.NewPCG(2, 2))
-			selection := f.drawSelection(c.bits, c.sampled)
-			var base trie.Version
-			var partial trie.Partial
-			var proveTime, checkTime time.Duration
-			applyDelta := func() (kilobytes float64) {
-				next, start := trie.Version{Trie: f.Trie, Selection: selection}, time.Now()
-				delta, err := trie.ProveDelta(base, next, names.MaxDeltaLength)
-				proved := time.Now()
-				if err == nil {
-					partial, err = trie.CheckDelta(partial, delta, f.Trie.Root(), selection)
-				}
-				if err != nil {
-					b.Fatal(err)
-				}
-				base, proveTime, checkTime = next, proveTime+proved.Sub(start), checkTime+time.Since(proved)
-				return float64(len(delta)) / 1e3
-			}
-			heapBefore := measureHeap()
-			b.ReportMetric(applyDelta(), "first-kB")
-			b.ReportMetric((measureHeap()-heapBefore)/1e6, "heap-MB")
-			for _, rate := range changeRates[1:] {
-				kilobytes := 0.0
-				proveTime, checkTime = 0, 0
-				for range syncCount {
-					f.commitChanges(int(float64(rate.perSecond) * names.RefreshInterval.Seconds()))
-					kilobytes += applyDelta()
-				}
-				b.ReportMetric(kilobytes/syncCount, rate.name+"-kB")
-				b.ReportMetric(float64(proveTime.Microseconds())/syncCount, rate.name+"-prove-µs")
-				b.ReportMetric(float64(checkTime.Microseconds())/syncCount, rate.name+"-check-µs")
-			}
-			b.ReportMetric(0, "ns/op")
-		})
-	}
-}
-
-func measureHeap() float64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc)
 }
 
 // BenchmarkLookup measures Zipf lookups of 1,000 cached services, with the real clock.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/lomafreight/septet/internal/state/trie"
 )
 
 const (
@@ -13,15 +11,14 @@ const (
 	// names that only one lookup has used go first, so a flood of unique misses does not displace the names in use.
 	presentIdleTimeout = 10 * time.Minute
 	absentIdleTimeout  = 30 * time.Second
-	// maxCachedEndpoints bounds the endpoints of unwatched names, at about 450 bytes each.
+	// maxCachedEndpoints bounds the endpoints of unwatched names, at about 300 bytes each. The largest name does not count, so that it can stay.
 	maxCachedEndpoints = 50_000
 	// Every cached name lengthens every delta. A reduced sync keeps one name in reductionFactor, and all that
 	// were used within minIdleTime.
 	reductionFactor, minIdleTime = 4, maxRefreshInterval
 	// While its interval exceeds RefreshInterval, a resolver is charged the excess and twice the latency for each sync
 	// that adds names. It may owe missBurst, which a reply that reports overload spends.
-	missBurst = 30 * time.Second
-	// A mirror needs one selector beside those of its names.
+	missBurst                     = 30 * time.Second
 	maxCachedNames, maxAddedNames = MaxSelectors - 1, MaxChanges - 1
 )
 
@@ -52,11 +49,9 @@ func (l *cacheLimits) chargeMisses(e *exchange, reply *update, latency time.Dura
 func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	base := t.base
 	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID}
-	t.request.SyncOptions = SyncOptions{IsCompact: true, IsReduced: isReduced}
+	t.request.SyncOptions = SyncOptions{IsReduced: isReduced}
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
-	} else if t.mirror {
-		t.request.Add = append(t.request.Add, trie.Selector{})
 	}
 	for _, query := range t.added {
 		t.request.Add = append(t.request.Add, query.getSelector())
@@ -64,6 +59,9 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 	t.evicted, t.selectionID = map[*Record]bool{}, base.selectionID
 	for _, record := range r.chooseEvictions(base, t.added, isReduced) {
 		t.request.Remove, t.evicted[record] = append(t.request.Remove, record.selector), true
+	}
+	if t.mirror {
+		t.request.Add, t.request.Remove, t.request.Mirror = nil, nil, makeMirrorRequest(base.getMirrorBase())
 	}
 	if len(t.request.Add)+len(t.request.Remove) > 0 {
 		t.selectionID = r.random.Uint64()
@@ -122,7 +120,7 @@ func (r *Resolver) chooseEvictions(v *view, added []Query, isReduced bool) []*Re
 		record *Record
 		expiry time.Duration
 	}
-	candidates, endpointCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, false
+	candidates, endpointCount, maxLeafCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, 0, false
 	for _, record := range v.subscribed {
 		if !needed[record.query] {
 			expiry, isExpendable := v.rankRecord(record)
@@ -132,10 +130,11 @@ func (r *Resolver) chooseEvictions(v *view, added []Query, isReduced bool) []*Re
 				expiry = now + 1 // after the idle records, in order of addition
 			}
 			candidates = append(candidates, candidate{record, expiry})
-			endpointCount += record.leafCount
+			endpointCount, maxLeafCount = endpointCount+record.leafCount, max(maxLeafCount, record.leafCount)
 			anyIdle = anyIdle || expiry <= now
 		}
 	}
+	endpointCount -= maxLeafCount
 	excess := len(v.subscribed) + len(added) - maxCachedNames
 	if !anyIdle && excess <= 0 && endpointCount <= maxCachedEndpoints {
 		return nil

@@ -76,7 +76,7 @@ func (r *Resolver) startExchange() {
 	t := transition{base: base, startedAt: now, mirror: r.config.Mirror, isForRelay: r.downstream != nil}
 	if r.isFallback {
 		t.mayBeDropped = r.config.MayBeDropped
-	} else if now >= r.refreshAt || t.isForRelay { // a timer may fire early, and a relay's every sync is a round
+	} else if !base.isFilling() && (now >= r.refreshAt || t.isForRelay) { // a timer may fire early, and a relay's every sync is a round
 		t.nonce, t.preimage = r.createNonce()
 	}
 	t.added = r.listMisses(base, maxAddedNames)
@@ -108,9 +108,9 @@ func (r *Resolver) callReplicas(e *exchange) {
 	call := syncCall{
 		hedgeInterval: max(timeLeft/2/time.Duration(membership.MaxFaulty()+1), minHedgeInterval), maxAttempts: membership.MaxFaulty() + 1,
 		rateHedge: r.rateHedge,
-		reject:    func() { r.failExchange(e, errors.New("the replicas have refused the sync")) },
+		reject:    func(refusal error) { r.handleRejection(e, refusal) },
 		send: func(a *attempt) {
-			if e.isForRelay { // Relays are few, and thousands of hosts wait for each.
+			if e.mirror { // Mirrors are few, and thousands of hosts wait for each relay.
 				a.hedge = nil
 			} else if a.hedge != nil && a.hedge.IsOverdue && a.member != nil {
 				delete(r.declineRuns, a.member.ID)
@@ -124,7 +124,7 @@ func (r *Resolver) callReplicas(e *exchange) {
 		call.hedgeInterval = min(call.hedgeInterval, max(2*r.lastLatency, minHedgeInterval))
 	case r.isPaced && !e.hasTriedRelays: // Under load a slow reply is usual, so the hedges use the second half.
 		call.firstHedgeDelay = timeLeft / 2
-	case e.nonce == nil || e.base.head == nil && !e.mirror: // A lookup waits, and a hedge is small.
+	case e.nonce == nil && e.base.fill == nil || e.base.head == nil && !e.mirror: // A lookup waits, and a hedge is small.
 		call.hedgeInterval = minHedgeInterval
 	}
 	if r.hasStaleWaiter() || slices.ContainsFunc(r.watches, r.awaitsStaleRecord) {
@@ -180,6 +180,9 @@ func (r *Resolver) sendRequest(e *exchange, a *attempt, t *transition, withSelec
 	request := t.request
 	request.Preimage = t.preimage
 	request.Hedge, a.startedAt = a.hedge, r.config.Scheduler.Now()
+	if t.mirror {
+		request.Hedge = nil
+	}
 	if withSelection {
 		held := t.base.partial.Selection()
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
@@ -260,6 +263,10 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	winner.finish(nil)
 	r.updateRelayChoice(e, winner)
 	r.lastLatency = now - winner.startedAt
+	if verified.view.fill != nil {
+		r.continueFill(verified)
+		return
+	}
 	r.updateCacheLimits(e, verified, r.lastLatency)
 	r.publishView(verified)
 	if e.nonce != nil {
@@ -273,7 +280,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
 	}
 	if r.downstream != nil {
-		r.downstream.completeRound(verified)
+		r.downstream.completeRound(e.base.head, verified)
 	}
 	r.finishExchange(nil)
 }

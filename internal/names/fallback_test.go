@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -245,7 +245,7 @@ func TestFailedFallbackSyncsOnlyAfterAnotherTimeout(t *testing.T) {
 	for _, replica := range f.Replicas {
 		replica.Down, replica.ReplyDelay = false, 10*time.Second
 		replica.AlterRequest = func(request *names.SyncRequest) {
-			if request.Held != nil && !slices.ContainsFunc(request.Held.Selectors, func(s trie.Selector) bool { return !s.Sampled }) {
+			if !request.IsRelayTier && request.Held != nil && !slices.ContainsFunc(request.Held.Selectors, func(s delta.Selector) bool { return !s.Sampled }) {
 				fallbackRequestCount++ // Only the first resolver caches a query with All.
 			}
 		}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -51,7 +51,7 @@ var lies = map[string]lie{
 	},
 	"update hidden behind a hash": func(_ *fixture, liar *namestest.Faults) {
 		liar.AlterRequest = func(request *names.SyncRequest) {
-			request.Remove = []trie.Selector{{Prefix: nametrie.ServicePrefix("web")}}
+			request.Remove = []delta.Selector{{Prefix: nametrie.ServicePrefix("web")}}
 		}
 	},
 	"absence proof of the empty trie": func(_ *fixture, liar *namestest.Faults) {

@@ -106,7 +106,7 @@ func (s *Server) reserveDelta(pending *pendingSync, hasLongQueue bool) int {
 	now, heldCount := s.config.Scheduler.Now(), pending.countHeldNames()
 	addedLength := addedNameLength * max(len(pending.next.Selection.Selectors())-heldCount, 0)
 	switch {
-	case !pending.IsCompact || pending.IsReduced || pending.isMirror || heldCount < reductionFactor:
+	case pending.IsReduced || pending.isMirror || heldCount < reductionFactor:
 	case hasLongQueue:
 		return addedLength + minLargeDeltaLength/reductionFactor
 	case s.pacer.isCongested(now), pending.isSelfContained() && s.reproofLimit.getDebt(now) >= sessionBurst:
@@ -143,5 +143,5 @@ var errMustReduce = protocol.RefuseFor(time.Millisecond, schema.NotFound, "delta
 // setPace sets the reply's interval and load.
 func (p *pendingSync) setPace(reply *SyncReply) {
 	reply.RefreshInterval = min(p.interval, maxRefreshInterval)
-	reply.IsOverloaded = p.IsCompact && p.isCongested
+	reply.IsOverloaded = p.isCongested
 }

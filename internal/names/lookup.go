@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -77,13 +78,13 @@ func (q Query) Validate() error {
 // request. A Record is filtered by name, so a collision costs only bytes.
 const instanceSelectorBits = nametrie.ServiceBits + 64
 
-func (q Query) getSelector() trie.Selector {
+func (q Query) getSelector() delta.Selector {
 	subtree := q.getSection().GetSubtreeName(q.Service)
 	if q.Instance != "" {
 		key := nametrie.Key(schema.InstanceName{Service: subtree, Instance: q.Instance})
-		return trie.Selector{Prefix: trie.NewPrefix(key, instanceSelectorBits)}
+		return delta.Selector{Prefix: trie.NewPrefix(key, instanceSelectorBits)}
 	}
-	return trie.Selector{Prefix: nametrie.ServicePrefix(subtree), Sampled: !q.All}
+	return delta.Selector{Prefix: nametrie.ServicePrefix(subtree), Sampled: !q.All}
 }
 
 // A Record is the proven result of a Query. It is shared and must not be modified. A cached Record
@@ -95,11 +96,9 @@ type Record struct {
 	Complete bool
 
 	query    Query
-	selector trie.Selector
-	digest   schema.Hash      // of the subtree that holds Endpoints
-	sources  []endpointSource // of each of Endpoints
-	// leaves is that subtree until decodeOnce.
-	leaves    trie.Trie
+	selector delta.Selector
+	// values holds the leaves as a valueList encodes them. The strings of Endpoints share its memory.
+	values    string
 	leafCount int
 	decoding  sync.Once
 	// current is set while the latest view caches the Record.
@@ -164,7 +163,7 @@ func (r *Resolver) Lookup(query Query) (Answer, error) {
 			return Answer{}, ErrNotCached
 		}
 	}
-	record.decodeOnce(nil)
+	record.decodeOnce()
 	return Answer{Record: record, Head: view.head, TTL: ttl, Stale: ttl == 0}, nil
 }
 

@@ -1,13 +1,14 @@
 package names
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -15,7 +16,7 @@ import (
 // Limits on one sync. Together they keep a SyncRequest within protocol.MaxCallLength.
 const (
 	// MaxSelectors bounds the selectors that one resolver holds.
-	MaxSelectors = 4096
+	MaxSelectors = delta.MaxSelectors
 	// MaxChanges bounds the selectors that one sync adds, and those that it removes.
 	MaxChanges = 256
 	// MaxDeltaLength leaves room in a reply for the head and the proofs.
@@ -40,27 +41,32 @@ type SyncRequest struct {
 	Held   *HeldSelection
 	// NextID names the selection that results from Add and Remove.
 	NextID      uint64
-	Add, Remove []trie.Selector
+	Add, Remove []delta.Selector
 	SyncOptions
 }
 
 // SyncOptions extend a SyncRequest.
 type SyncOptions struct {
-	// IsCompact asks for a header that needs ExpandHeader, and for a delta in nametrie.CompactFormat.
-	IsCompact bool
 	// IsReduced says that the request evicts most names, so that the server need not ask for that.
 	IsReduced bool
 	// Preimage is set if the nonce commits to heartbeats.
 	Preimage *NoncePreimage
 	// Hedge is set if the sync is optional.
 	Hedge *Hedge
+	// Mirror is set if the resolver holds every name. It excludes Hedge.
+	Mirror *MirrorRequest
 }
 
 func codeSyncOptions(c *wire.Codec, o *SyncOptions) {
-	c.Bool(&o.IsCompact)
+	isCompact := true
+	if c.Bool(&isCompact); !isCompact {
+		c.Fail(errors.New("sync asks for an uncompacted reply"))
+	}
 	c.Bool(&o.IsReduced)
 	wire.Optional(c, &o.Preimage)
-	wire.Optional(c, &o.Hedge)
+	if wire.Optional(c, &o.Hedge); o.Hedge == nil {
+		wire.Extension(c, &o.Mirror, wire.Optional[MirrorRequest])
+	}
 }
 
 // Wire implements the canonical encoding.
@@ -76,13 +82,13 @@ func (r *SyncRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &r.NextID)
 	wire.List(c, &r.Add, MaxChanges)
 	wire.List(c, &r.Remove, MaxChanges)
-	wire.Extension(c, &r.SyncOptions, codeSyncOptions)
+	codeSyncOptions(c, &r.SyncOptions)
 }
 
-// A HeldSelection is a trie.Selection in transit.
+// A HeldSelection is a delta.Selection in transit.
 type HeldSelection struct {
-	Sample    trie.Sample
-	Selectors []trie.Selector
+	Sample    delta.Sample
+	Selectors []delta.Selector
 }
 
 // Wire implements the canonical encoding.
@@ -93,7 +99,7 @@ func (h *HeldSelection) Wire(c *wire.Codec) {
 
 // A SyncReply is the payload of a protocol.SyncReply.
 type SyncReply struct {
-	// Head is nil if it is the resolver's own.
+	// Head is nil if it is the resolver's own. It and Consistency need ExpandHeader.
 	Head *schema.Head
 	// Consistency proves that the resolver's head is a prefix of Head.
 	Consistency schema.Proof
@@ -101,7 +107,7 @@ type SyncReply struct {
 	Freshness *verify.FreshnessProof
 	// Relayed is present if Freshness is for the root of a relay's nonce tree.
 	Relayed *verify.RelayProof
-	// Delta is the input of trie.CheckDelta for the head's name root.
+	// Delta is the input of delta.Partial.Apply for the head's name root, or a mirrorUpdate.
 	Delta []byte
 	// RefreshInterval asks for the time from this nonce to the next, to shed load and to
 	// meet a cohort. It is one replica's word, and the resolver bounds it.

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
 )
 
 // A proofCache derives consistency proofs without the log. The proof from size m to size n consists
@@ -47,9 +49,29 @@ func listProofRanges(oldSize, newSize int64) (ranges []leafRange) {
 	return append(ranges, node)
 }
 
-// addProof takes a verified proof, and drops the hashes that no proof has held for retention.
-func (c proofCache) addProof(older schema.Tree, newSize int64, proof schema.Proof, now time.Duration) {
+// dropExpired drops the hashes that no proof has held for retention.
+func (c proofCache) dropExpired(now time.Duration) {
 	maps.DeleteFunc(c, func(_ leafRange, cached cachedHash) bool { return now-cached.addedAt > retention })
+}
+
+func (c proofCache) addHashes(other proofCache, now time.Duration) {
+	for subtree, cached := range other {
+		c[subtree] = cachedHash{cached.hash, now}
+	}
+}
+
+// addUntrustedProof returns the tree of newSize that extends older by proof. The hashes that it adds are as authentic as that tree.
+func (c proofCache) addUntrustedProof(older schema.Tree, newSize int64, proof schema.Proof) (schema.Tree, error) {
+	if newSize <= older.Size || len(proof) != len(listProofSubtrees(older.Size, newSize)) {
+		return schema.Tree{}, fmt.Errorf("%d hashes are no proof between the sizes %d and %d", len(proof), older.Size, newSize)
+	}
+	c.addProof(older, newSize, proof, 0)
+	newer := schema.Tree{Size: newSize, Root: c[leafRange{0, newSize}].hash}
+	return newer, verify.CheckConsistency(older, newer, proof)
+}
+
+// addProof takes a verified proof.
+func (c proofCache) addProof(older schema.Tree, newSize int64, proof schema.Proof, now time.Duration) {
 	ranges := listProofRanges(older.Size, newSize)
 	node, hash := ranges[len(ranges)-1], older.Root
 	if node.start > 0 {

@@ -13,8 +13,11 @@ var errHeadDropped = errors.New("an admin recovery has dropped the resolver's he
 func (r *Resolver) DropHead(isDropped func(*schema.Head) bool) (wasDropped bool) {
 	r.closeFallback()
 	next := *r.view.Load()
-	if next.head == nil || !isDropped(next.head) {
+	if head := next.getSyncHead(); head == nil || !isDropped(head) {
 		return false
+	}
+	if next.mirror != nil {
+		next.fill = next.makeEmptyFill(nil)
 	}
 	next.isHeadDropped, next.deadline = true, 0
 	r.view.Store(&next)
@@ -24,13 +27,23 @@ func (r *Resolver) DropHead(isDropped func(*schema.Head) bool) (wasDropped bool)
 	return true
 }
 
+// getSyncHead returns the largest head that the view has verified, or nil.
+func (v *view) getSyncHead() *schema.Head {
+	if v.fill != nil {
+		return v.fill.head
+	}
+	return v.head
+}
+
 // getSyncBase returns the view from which a sync starts.
 func (v *view) getSyncBase() *view {
-	if !v.isHeadDropped {
+	if !v.isHeadDropped && v.fill == nil {
 		return v
 	}
 	base := *v
-	base.head, base.isHeadDropped = nil, false
+	if base.head, base.isHeadDropped = v.getSyncHead(), false; v.fill == nil {
+		base.head = nil
+	}
 	return &base
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -18,6 +17,8 @@ const (
 	// and they share a replica's query limit with the checks of keys.
 	fetchCost, fetchBurst = 25 * time.Millisecond, 2 * time.Second
 )
+
+var errFilling = schema.Refuse(schema.Unavailable, "relay is filling its mirror")
 
 // An Upstream is a Relay's access to the replicas. The rules of Cluster apply.
 type Upstream interface {
@@ -44,9 +45,10 @@ type Relay struct {
 	nextStartAt time.Duration
 	// proofs serves the resolvers whose head the mirror has had. For any other head, fetches holds the
 	// settled syncs that await each consistency proof.
-	proofs     proofCache
-	fetches    map[[2]schema.Tree][]*pendingSync
-	fetchLimit rateLimit
+	proofs       proofCache
+	nextExpiryAt time.Duration
+	fetches      map[[2]schema.Tree][]*pendingSync
+	fetchLimit   rateLimit
 }
 
 // NewRelay returns a Relay that refuses syncs until its mirror has a head. Random seeds the mirror's nonces,
@@ -76,10 +78,12 @@ func (r *Relay) Status() ResolverStatus { return r.mirror.Status() }
 
 func (r *Relay) scheduleSync(pending *pendingSync) {
 	switch {
+	case pending.nonce != nil && r.mirror.view.Load().isFilling():
+		r.server.refuseSync(pending, errFilling)
 	case pending.nonce != nil:
 		r.waiting = append(r.waiting, pending)
 		r.scheduleRound()
-	case pending.base.Trie.Len() > 0: // the delta then holds only the added names
+	case pending.canStayAtBase(): // the delta then holds only the added names
 		r.server.queueReplyAtBase(pending)
 	default:
 		r.queueReply(pending)
@@ -105,16 +109,36 @@ func (r *Relay) startRound(ownNonce schema.Hash) (*schema.Hash, *NoncePreimage) 
 	return new(schema.Hash(r.open.nonces.getRoot())), r.open.getRelayPreimage()
 }
 
-// completeRound answers the open round from the mirror's verified reply.
-func (r *Relay) completeRound(verified *update) {
-	nameTrie, _, _ := verified.view.partial.Select(trie.Selector{})
+// recordProofs takes the verified reply to a sync of the mirror from the head previous, which may be nil.
+func (r *Relay) recordProofs(previous *schema.Head, verified *update) {
+	now := r.server.config.Scheduler.Now()
+	if previous == nil {
+		r.proofs = proofCache{}
+		return
+	}
+	if size := verified.view.head.Size; previous.Size < size {
+		r.proofs.addHashes(verified.history.proofs, now)
+		r.proofs.addProof(previous.Tree, size, verified.consistency, now)
+		if now >= r.nextExpiryAt {
+			r.nextExpiryAt = now + time.Second
+			r.proofs.dropExpired(now)
+		}
+	}
+}
+
+// completeRound takes the verified reply to a sync of the complete mirror from the head previous, and answers the open round, if any.
+func (r *Relay) completeRound(previous *schema.Head, verified *update) {
 	if r.isHeadDropped {
-		r.isHeadDropped, r.server.head, r.proofs = false, nil, proofCache{}
+		r.isHeadDropped, r.server.head, r.server.versions.versions = false, nil, nil
 	}
-	if previous, size := r.server.head, verified.view.head.Size; previous != nil && previous.Size < size {
-		r.proofs.addProof(previous.Tree, size, verified.consistency, r.server.config.Scheduler.Now())
+	r.recordProofs(previous, verified)
+	for _, next := range verified.history.versions {
+		r.server.AddVersion(next.size, next.nameTrie)
 	}
-	r.server.SetHead(verified.view.head, nameTrie)
+	r.server.SetHead(verified.view.head, verified.view.mirror.Trie)
+	if r.open == nil {
+		return
+	}
 	nonces := r.open.nonces
 	for syncIndex, pending := range r.open.syncs {
 		index := r.open.leafIndexes[syncIndex]
@@ -131,6 +155,15 @@ func (r *Relay) completeRound(verified *update) {
 func (r *Relay) failRound(err error) {
 	r.refuseSyncs(r.open.syncs, schema.Refuse(schema.Unavailable, "relay: %v", err))
 	r.open, r.nextStartAt = nil, r.mirror.refreshAt
+}
+
+// refuseWaiting sends the resolvers elsewhere while the mirror fills.
+func (r *Relay) refuseWaiting() {
+	if r.open != nil {
+		r.waiting = append(r.waiting, r.open.syncs...)
+	}
+	r.refuseSyncs(r.waiting, errFilling)
+	r.open, r.waiting = nil, nil
 }
 
 func (r *Relay) refuseSyncs(syncs []*pendingSync, refusal *schema.Refusal) {
@@ -161,17 +194,20 @@ func (r *Relay) queueReply(pending *pendingSync) {
 	default:
 		r.fetchLimit.addCost(now, fetchCost)
 		r.fetches[trees] = []*pendingSync{pending}
-		r.upstream.FetchConsistency(trees[0], trees[1], func(proof schema.Proof, err error) { r.finishFetch(trees, proof, err) })
+		proofs := r.proofs
+		r.upstream.FetchConsistency(trees[0], trees[1], func(proof schema.Proof, err error) { r.finishFetch(proofs, trees, proof, err) })
 	}
 }
 
-func (r *Relay) finishFetch(trees [2]schema.Tree, proof schema.Proof, err error) {
+// finishFetch takes the cache from the start of the fetch, since a recovery may have dropped the head since.
+func (r *Relay) finishFetch(proofs proofCache, trees [2]schema.Tree, proof schema.Proof, err error) {
 	syncs := r.fetches[trees]
 	delete(r.fetches, trees)
 	if err != nil {
 		r.refuseSyncs(syncs, schema.Refuse(schema.Unavailable, "relay: fetch a consistency proof: %v", err))
 		return
 	}
+	proofs.addProof(trees[0], trees[1].Size, proof, r.server.config.Scheduler.Now())
 	for _, pending := range syncs {
 		pending.consistency = proof
 		r.server.queueSettled(pending)

@@ -185,22 +185,18 @@ func TestResolverMovesToAnotherRelayAndReturnsFromReplicas(t *testing.T) {
 	f.requireNoReplicaSync(syncCount)
 }
 
-func TestRelayFetchesTheProofForAHeadThatItSkipped(t *testing.T) {
+func TestRelayFetchesOneProofForAHeadFromBeforeItsStart(t *testing.T) {
 	f, relays := newRelayFixture(t, 1)
 	relays[0].Down, relays[0].Upstream.IsPartitioned = true, true
 	f.requireCurrent("web")
-	for range 10 {
-		f.Commit(namestest.MakeEndpoints("web", 4)...)
-		f.clock.RunFor(100 * time.Millisecond)
-	}
 	f.client.IsPartitioned = true
 	for range 20 {
 		f.Commit(namestest.MakeEndpoints("web", 5)...)
 	}
-	relays[0].Down, relays[0].Upstream.IsPartitioned = false, false
+	f.RestartRelay(relays[0])
 	f.clock.RunFor(2 * names.MaxStaleness)
-	if f.requireCurrent("web"); relays[0].Upstream.FetchCount == 0 {
-		t.Error("relay fetched 0 consistency proofs, expected at least 1")
+	if f.requireCurrent("web"); relays[0].Upstream.FetchCount != 1 {
+		t.Errorf("relay fetched %d consistency proofs, expected 1", relays[0].Upstream.FetchCount)
 	}
 }
 

@@ -47,7 +47,7 @@ func (r *Resolver) callRelays(e *exchange) {
 	e.hasTriedRelays = true
 	e.cancels = append(e.cancels, r.config.Relays.startCall(syncCall{
 		hedgeInterval: delay / MaxRelayAttempts, maxAttempts: MaxRelayAttempts,
-		reject: func() { r.callReplicas(e) },
+		reject: func(error) { r.callReplicas(e) },
 		send: func(a *attempt) {
 			a.isAtRelay = true
 			r.sendRequest(e, a, e.transition, a.server != r.sessionServer)

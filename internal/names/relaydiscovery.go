@@ -61,7 +61,7 @@ func (r *Relay) FindAddress(name schema.InstanceName) (string, error) {
 		return "", ErrNotFresh
 	}
 	record := cmp.Or(current.deriveRecord(Query{Service: name.Service, Instance: name.Instance}), absentRecord)
-	record.decodeOnce(nil)
+	record.decodeOnce()
 	if len(record.Endpoints) == 0 {
 		return "", nil
 	}

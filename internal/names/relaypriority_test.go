@@ -7,14 +7,14 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/schema"
 )
 
 func TestOnlyAGrantedRelayHasPriorityAndForOneSyncAtATime(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	server := f.Replicas[0].Server
-	request := wire.Marshal(&names.SyncRequest{IsRelayTier: true, Held: &names.HeldSelection{Selectors: make([]trie.Selector, 1)}})
+	request := wire.Marshal(&names.SyncRequest{IsRelayTier: true, Held: &names.HeldSelection{Selectors: make([]delta.Selector, 1)}})
 	const floodCount = 500
 	for _, floodingHost := range []string{"", "corrupt", ""} {
 		var replies []string

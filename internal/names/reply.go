@@ -5,16 +5,12 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/base/workcount"
-	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/schema"
 )
 
 // A replyWorker holds the memory that one batch of replies after another uses.
 type replyWorker struct {
-	// diff is between the tries of versions.
-	diff      trie.Diff
-	versions  [2]trie.Trie
 	delta     []byte
 	overflows overflowRun
 }
@@ -29,12 +25,14 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, members
 		reply, err := s.buildHeader(headers, pending, membership)
 		reply.Freshness, reply.Relayed = pending.freshness, pending.relayed
 		if err == nil {
-			err = worker.buildDelta(pending)
+			err = s.buildDelta(worker, pending)
 		}
 		switch {
-		case errors.Is(err, trie.ErrDeltaTooLarge) && pending.maxDeltaLength < MaxDeltaLength:
+		case errors.Is(err, errBaseNotRetained):
+			pending.refusal = errBaseNotRetained
+		case errors.Is(err, delta.ErrTooLarge) && pending.maxDeltaLength < MaxDeltaLength:
 			pending.refusal = errMustReduce
-		case errors.Is(err, trie.ErrDeltaTooLarge):
+		case errors.Is(err, delta.ErrTooLarge):
 			pending.refusal = schema.Refuse(schema.Conflict, "selected names exceed the reply limit of %d bytes", MaxDeltaLength)
 		case err != nil:
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
@@ -50,7 +48,6 @@ func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, members
 
 type headerKey struct {
 	oldSize, newSize int64
-	isCompact        bool
 }
 
 // buildHeader returns a reply with only Head and Consistency.
@@ -58,7 +55,7 @@ func (s *Server) buildHeader(cache map[headerKey]SyncReply, pending *pendingSync
 	if pending.head == nil || pending.oldSize == pending.head.Size {
 		return header, nil
 	}
-	key := headerKey{pending.oldSize, pending.head.Size, pending.IsCompact}
+	key := headerKey{pending.oldSize, pending.head.Size}
 	if cached, found := cache[key]; found {
 		return cached, nil
 	}
@@ -69,18 +66,11 @@ func (s *Server) buildHeader(cache map[headerKey]SyncReply, pending *pendingSync
 	if err != nil {
 		return header, err
 	}
-	if key.oldSize > 0 && key.isCompact {
+	if key.oldSize > 0 {
 		header.Head, header.Consistency = compactHeader(key.oldSize, header.Head, header.Consistency, membership)
 	}
 	cache[key] = header
 	return header, nil
-}
-
-func (o SyncOptions) getFormat() trie.Format {
-	if o.IsCompact {
-		return nametrie.CompactFormat
-	}
-	return trie.Format{}
 }
 
 // isSelfContained reports whether the delta of a settled sync proves every name without a base.
@@ -89,26 +79,22 @@ func (p *pendingSync) isSelfContained() bool {
 }
 
 // buildDelta sets w.delta to the Delta of a settled sync's reply.
-func (w *replyWorker) buildDelta(pending *pendingSync) (err error) {
-	if w.overflows.predictsOverflow(pending) {
-		return trie.ErrDeltaTooLarge
+func (s *Server) buildDelta(w *replyWorker, pending *pendingSync) (err error) {
+	switch {
+	case pending.Mirror != nil:
+		w.delta, err = s.appendMirrorUpdate(w.delta[:0], pending)
+	case w.overflows.predictsOverflow(pending):
+		return delta.ErrTooLarge
+	default:
+		w.delta, err = delta.Append(w.delta[:0], &pending.base, &pending.next, pending.maxDeltaLength)
+		w.overflows.recordDelta(pending, err != nil)
 	}
-	base, next := pending.base, pending.next
-	w.delta = w.delta[:0]
-	if versions := [2]trie.Trie{base.Trie, next.Trie}; versions != w.versions {
-		w.versions = versions
-		w.diff.Reset(base.Trie, next.Trie)
-	}
-	w.delta, err = w.diff.AppendDelta(w.delta, pending.getFormat(), base.Selection, next.Selection, pending.maxDeltaLength)
-	w.overflows.recordDelta(pending, err != nil)
 	return err
 }
 
-// release drops the references to tries, and a buffer that only a mirror needs.
+// release drops a buffer that few replies need.
 func (w *replyWorker) release() {
-	w.versions, w.overflows = [2]trie.Trie{}, overflowRun{}
-	w.diff.Reset(trie.Trie{}, trie.Trie{})
-	if cap(w.delta) > 1<<20 {
+	if w.overflows = (overflowRun{}); cap(w.delta) > 1<<20 {
 		w.delta = nil
 	}
 }

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -133,8 +133,13 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 	if config.Heartbeats != nil {
 		config.Heartbeats.GetWallTime = config.Scheduler.WallTime
 	}
-	sample := trie.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, ByRank: true}
-	r.view.Store(&view{partial: trie.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}})
+	sample := delta.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize}
+	initial := &view{partial: delta.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}}
+	if config.Mirror {
+		initial.mirror = &delta.Mirror{Sample: sample}
+		initial.fill = initial.makeEmptyFill(nil)
+	}
+	r.view.Store(initial)
 	r.scheduleExchange()
 	return r, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -100,14 +101,15 @@ type Server struct {
 // A pendingSync is an accepted request that has no reply yet.
 type pendingSync struct {
 	SyncOptions
-	session  *Session
-	callback func([]byte, *schema.Refusal)
-	nonce    *schema.Hash
-	deadline time.Duration
-	oldSize  int64
-	oldRoot  tlog.Hash
+	session     *Session
+	callback    func([]byte, *schema.Refusal)
+	nonce       *schema.Hash
+	deadline    time.Duration
+	oldSize     int64
+	oldRoot     tlog.Hash
+	oldNameRoot schema.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
-	base trie.Version
+	base delta.Version
 	// isRefresh is set if the sync has a nonce and a base, and no relay's round waits for it. Only while
 	// the server paces its resolvers may it add names.
 	isRefresh bool
@@ -128,8 +130,10 @@ type pendingSync struct {
 	settled   bool
 	settledAt time.Duration // or when its turn within its share came
 	pace
-	head      *schema.Head // nil if the resolver stays at its own
-	next      trie.Version
+	head *schema.Head // nil if the resolver stays at its own
+	next delta.Version
+	// steps is set for a mirror.
+	steps     []*sharedStep
 	freshness *verify.FreshnessProof
 	// Only a Relay sets relayed and consistency.
 	relayed     *verify.RelayProof
@@ -159,12 +163,12 @@ func (s *Server) SetHead(head *schema.Head, nameTrie trie.Trie) {
 		return
 	}
 	s.head = head
-	s.versions.setCurrent(nameTrie)
+	s.versions.current = s.versions.addVersion(head.Size, nameTrie)
 	s.completeRounds()
 }
 
-// AddVersion takes the name trie of each executed batch, since another replica may serve a head that this one skips.
-func (s *Server) AddVersion(nameTrie trie.Trie) { s.versions.addVersion(nameTrie) }
+// AddVersion takes the name trie of each executed batch and the log size after it, since another server may serve a head that this one skips.
+func (s *Server) AddVersion(size int64, nameTrie trie.Trie) { s.versions.addVersion(size, nameTrie) }
 
 // Stats returns the counters.
 func (s *Server) Stats() ServerStats {
@@ -192,7 +196,11 @@ func (s *Server) settleAtHead(pending *pendingSync) bool {
 		s.refuseSync(pending, schema.Refuse(schema.Unavailable, "replica's head has size %d, expected at least the resolver's %d", s.head.Size, pending.oldSize))
 		return false
 	}
-	pending.settled, pending.head, pending.next.Trie = true, s.head, s.versions.current
+	if pending.Mirror != nil && !s.settleSteps(pending) {
+		s.refuseSync(pending, errBaseNotRetained)
+		return false
+	}
+	pending.settled, pending.head, pending.next.Trie = true, s.head, s.versions.current.nameTrie
 	return true
 }
 
@@ -213,13 +221,15 @@ func (s *Server) queueReplyAtBase(pending *pendingSync) {
 // which the resolver's deadline covers. The delta then holds only the added names.
 func (s *Server) queueMiss(pending *pendingSync) {
 	now := s.config.Scheduler.Now()
-	if pending.base.Trie.Len() > 0 && (pending.session.hasLargeDeltas || s.isPaced() || s.advanceLimit.getDebt(now) > advanceBurst) {
+	if pending.canStayAtBase() && (pending.session.hasLargeDeltas || s.isPaced() || s.advanceLimit.getDebt(now) > advanceBurst) {
 		s.queueReplyAtBase(pending)
 		return
 	}
 	s.advanceLimit.addCost(now, advanceCost)
 	s.queueReply(pending)
 }
+
+func (p *pendingSync) canStayAtBase() bool { return p.base.Trie.Len() > 0 && p.Mirror == nil }
 
 func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 	pending.settled, pending.refusal = true, refusal
@@ -280,12 +290,12 @@ func takeBatchFrom(queue *[]*pendingSync) []*pendingSync {
 }
 
 func (p *pendingSync) hasVersionsOf(other *pendingSync) bool {
-	return p.base.Trie == other.base.Trie && p.next.Trie == other.next.Trie
+	return p.oldSize == other.oldSize && p.head == other.head
 }
 
 func (s *Server) finishSync(pending *pendingSync) {
 	s.pendingCount--
 	pending.session.finishSync(pending)
 	// A round may refer to the sync until it expires.
-	pending.base, pending.next, pending.payload = trie.Version{}, trie.Version{}, nil
+	pending.base, pending.next, pending.steps, pending.payload = delta.Version{}, delta.Version{}, nil, nil
 }

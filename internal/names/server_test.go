@@ -1,7 +1,6 @@
 package names_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,9 +8,8 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
-	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -119,7 +117,7 @@ func TestAttestationMustComeFromItsMember(t *testing.T) {
 }
 
 func FuzzServerInput(f *testing.F) {
-	selectors := []trie.Selector{{Prefix: nametrie.ServicePrefix("web"), Sampled: true}, {}}
+	selectors := []delta.Selector{{Prefix: nametrie.ServicePrefix("web"), Sampled: true}, {}}
 	f.Add(wire.Marshal(&names.SyncRequest{Nonce: new(schema.Hash), Size: 1, Held: &names.HeldSelection{Selectors: selectors}, Add: selectors}))
 	f.Add(wire.Marshal(&names.PeerMessage{Attestation: &verify.Attestation{Member: 2}}))
 	cluster := newFixture(nil, names.ResolverConfig{})
@@ -152,28 +150,4 @@ func FuzzSyncReply(f *testing.F) {
 		cluster.requireCurrent("web")
 		cluster.requireChanges(1)
 	})
-}
-
-func TestReleasedResolverGetsFullProofs(t *testing.T) {
-	f := newFixture(t, names.ResolverConfig{})
-	session := f.Replicas[0].Server.NewSession()
-	selection := trie.NewSelection(trie.Sample{MaxLeaves: 48}).Update([]trie.Selector{{Prefix: nametrie.ServicePrefix("web"), Sampled: true}}, nil)
-	partial, head := trie.Partial{}, new(schema.Head)
-	for count := range 3 {
-		f.Commit(namestest.MakeEndpoints("web", 4+count)...)
-		result := f.sendSync(session, &names.SyncRequest{
-			Nonce: new(schema.Hash), Size: head.Size, NameRoot: head.Seal.NameRoot,
-			Held: &names.HeldSelection{Sample: selection.Sample(), Selectors: selection.Selectors()},
-		})
-		f.clock.RunFor(time.Second)
-		reply, chain := result.reply, f.Log.Chain
-		var err error
-		partial, err = trie.CheckDelta(partial, reply.Delta, f.Trie.Root(), selection)
-		err = errors.Join(err, chain.VerifyHead(reply.Head), verify.CheckConsistency(head.Tree, reply.Head.Tree, reply.Consistency),
-			chain.VerifyFreshness(reply.Head, schema.Hash{}, reply.Freshness))
-		if err != nil || reply.ReplyOptions != (names.ReplyOptions{}) {
-			t.Fatalf("reply has the options %+v and the error %v, expected neither", reply.ReplyOptions, err)
-		}
-		head, f.Replicas[0].IsCongested = reply.Head, true
-	}
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -54,7 +54,7 @@ type Session struct {
 
 type storedSelection struct {
 	id        uint64
-	selection trie.Selection
+	selection delta.Selection
 }
 
 // NewSession returns the Session for a connection. The caller must Close it.
@@ -134,8 +134,8 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	} else {
 		s.storeSelections(storedSelection{request.NextID, next}, storedSelection{request.HeldID, held})
 	}
-	base := server.versions.findVersion(request.NameRoot)
-	isMirror := len(next.Selectors()) > 0 && next.Selectors()[0] == trie.Selector{}
+	base := server.versions.findTrie(request.Size, request.NameRoot)
+	isMirror := request.Mirror != nil || selectsWholeTrie(next)
 	return &pendingSync{
 		SyncOptions:  request.SyncOptions,
 		claimsRelay:  request.IsRelayTier && isMirror,
@@ -147,22 +147,23 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		nonce:        request.Nonce,
 		deadline:     now + server.getQuorumTimeout(),
 		oldSize:      request.Size,
+		oldNameRoot:  request.NameRoot,
 		oldRoot:      request.LogRoot,
-		base:         trie.Version{Trie: base, Selection: held},
-		next:         trie.Version{Selection: next},
+		base:         delta.Version{Trie: base, Selection: held},
+		next:         delta.Version{Selection: next},
 	}, nil
 }
 
-func (s *Session) findSelection(request *SyncRequest) (trie.Selection, bool) {
+func (s *Session) findSelection(request *SyncRequest) (delta.Selection, bool) {
 	if request.Held != nil {
-		return trie.NewSelection(request.Held.Sample).Update(request.Held.Selectors, nil), true
+		return delta.NewSelection(request.Held.Sample).Update(request.Held.Selectors, nil), true
 	}
 	for _, stored := range s.stored {
 		if stored.id == request.HeldID {
 			return stored.selection, true
 		}
 	}
-	return trie.Selection{}, false
+	return delta.Selection{}, false
 }
 
 // storeSelections replaces the stored selections, as far as maxStoredSelectors allows.

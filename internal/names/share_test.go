@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 )
 
@@ -18,7 +18,7 @@ func TestNewSessionsDoNotResetAnAccountsLimit(t *testing.T) {
 		for range 100 {
 			session := server.NewSession()
 			session.SetAccount("flooding")
-			f.sendSync(session, &names.SyncRequest{Held: &names.HeldSelection{Selectors: make([]trie.Selector, 1)}})
+			f.sendSync(session, &names.SyncRequest{Held: &names.HeldSelection{Selectors: make([]delta.Selector, 1)}})
 			session.Close()
 		}
 		f.clock.RunFor(time.Second / 5)

@@ -34,7 +34,8 @@ type syncCall struct {
 	firstHedgeDelay, hedgeInterval time.Duration
 	maxAttempts                    int
 	send                           func(*attempt)
-	reject                         func()
+	// reject gets one of the permanent refusals of f+1 members.
+	reject func(refusal error)
 	// rateHedge is nil for a call at relays.
 	rateHedge func(member schema.MemberID, hasDeclined bool) calling.Urgency
 }
@@ -62,7 +63,7 @@ type tier[K comparable] struct{ Transport[K] }
 func (t tier[K]) startCall(call syncCall) (cancel func()) {
 	started := &calling.Call[K]{
 		MinTimeout: call.firstHedgeDelay, HedgeInterval: call.hedgeInterval, MaxAttempts: call.maxAttempts,
-		Reject: func([]calling.Failure[K]) { call.reject() },
+		Reject: func(refusals []calling.Failure[K]) { call.reject(refusals[0].Err) },
 		GetUrgency: func(server K, hasDeclined bool) calling.Urgency {
 			if member := t.GetMember(server); member != nil && call.rateHedge != nil {
 				return call.rateHedge(member.ID, hasDeclined)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -30,7 +31,7 @@ type transition struct {
 
 	added       []Query
 	evicted     map[*Record]bool
-	selection   trie.Selection
+	selection   delta.Selection
 	selectionID uint64
 	request     SyncRequest
 }
@@ -47,6 +48,7 @@ type update struct {
 	// A Relay passes on the reply's proofs.
 	freshness   *verify.FreshnessProof
 	consistency schema.Proof
+	history     history
 }
 
 // verifyReply checks an untrusted reply and returns the view that it proves. It runs off the loop.
@@ -110,21 +112,30 @@ func (t *transition) applyProofs(chain *verify.Chain, reply *SyncReply, u *updat
 			return err
 		}
 	}
-	rootChanged := t.base.head == nil || next.head.Seal.NameRoot != t.base.head.Seal.NameRoot
-	next.partial, err = nametrie.CompactFormat.CheckDelta(t.base.partial, reply.Delta, next.head.Seal.NameRoot, t.selection)
-	if err == nil && !t.isForRelay && (rootChanged || t.selectionID != t.base.selectionID) {
-		t.rebuildRecords(u, func(record *Record) *Record {
-			if !rootChanged {
-				return record
-			}
-			successor := next.buildRecord(record.query, record.selector, next.records[record.query])
-			if successor != record && t.startedAt-time.Duration(record.usedAt.Load()) < maxRefreshInterval {
-				successor.decodeOnce(record)
-			}
-			return successor
-		})
+	if t.mirror {
+		err = t.applyMirrorUpdate(reply.Delta, u)
+	} else {
+		next.partial, err = t.base.partial.Apply(reply.Delta, next.head.Seal.NameRoot, t.selection)
+	}
+	isUnchanged := t.base.head != nil && t.base.fill == nil && next.head.Seal.NameRoot == t.base.head.Seal.NameRoot && len(t.added)+len(t.evicted) == 0
+	if err == nil && !t.isForRelay && next.fill == nil && !isUnchanged {
+		t.rebuildRecords(u)
 	}
 	return err
+}
+
+// getSuccessor returns the Record under next of a name that stays cached.
+func (t *transition) getSuccessor(record *Record, next *view) *Record {
+	before, _ := t.base.getSource().FindSubtree(record.selector.Prefix)
+	after, _ := next.getSource().FindSubtree(record.selector.Prefix)
+	if before == after {
+		return record
+	}
+	successor := next.buildRecord(record.query, record.selector, next.records[record.query])
+	if t.startedAt-time.Duration(record.usedAt.Load()) < maxRefreshInterval {
+		successor.decodeOnce()
+	}
+	return successor
 }
 
 func (t *transition) verifyFreshness(chain *verify.Chain, head *schema.Head, reply *SyncReply) (err error) {
@@ -146,9 +157,8 @@ func (t *transition) verifyFreshness(chain *verify.Chain, head *schema.Head, rep
 	return chain.VerifyFreshness(head, nonce, reply.Freshness)
 }
 
-// rebuildRecords brings the records of a view in line with its selection. GetSuccessor returns the new
-// Record of a kept name. The view's trie must cover the added ones.
-func (t *transition) rebuildRecords(u *update, getSuccessor func(*Record) *Record) {
+// rebuildRecords brings the records of a view in line with its selection.
+func (t *transition) rebuildRecords(u *update) {
 	next := u.view
 	next.records = maps.Clone(t.base.records)
 	next.subscribed = make([]*Record, 0, len(t.base.subscribed)+len(t.added))
@@ -160,11 +170,11 @@ func (t *transition) rebuildRecords(u *update, getSuccessor func(*Record) *Recor
 	}
 	if t.mirror {
 		next.derived = new(sync.Map)
-		u.mirrorServices(t.base.partial)
+		u.mirrorServices(t.base.mirror.Trie)
 	}
 	for _, record := range t.base.subscribed {
 		if !t.evicted[record] {
-			successor := getSuccessor(record)
+			successor := t.getSuccessor(record, next)
 			if successor != record {
 				u.replaceRecord(record.query, successor)
 			}
@@ -181,10 +191,9 @@ func (t *transition) rebuildRecords(u *update, getSuccessor func(*Record) *Recor
 	}
 }
 
-// mirrorServices updates the sampled Record of each service that has changed since base.
-func (u *update) mirrorServices(base trie.Partial) {
-	before, _, _ := base.Select(trie.Selector{})
-	after, _, _ := u.view.partial.Select(trie.Selector{})
+// mirrorServices updates the sampled Record of each service that has changed since before.
+func (u *update) mirrorServices(before trie.Trie) {
+	after := u.view.mirror.Trie
 	for _, versions := range [][2]trie.Trie{{after, before}, {before, after}} {
 		var lastService trie.Prefix
 		for key, value := range versions[0].ChangedSince(versions[1]) {
@@ -201,7 +210,7 @@ func (u *update) mirrorServices(base trie.Partial) {
 	}
 }
 
-func (u *update) refreshRecord(query Query, selector trie.Selector) *Record {
+func (u *update) refreshRecord(query Query, selector delta.Selector) *Record {
 	record := u.view.buildRecord(query, selector, u.view.records[query])
 	u.replaceRecord(query, record)
 	return record

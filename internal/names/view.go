@@ -1,14 +1,12 @@
 package names
 
 import (
-	"cmp"
 	"encoding/binary"
 	"sync"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -16,7 +14,10 @@ import (
 type view struct {
 	// head is nil before the first sync.
 	head    *schema.Head
-	partial trie.Partial
+	partial *delta.Partial
+	// mirror replaces partial in a mirror, and is nil otherwise. Fill is set until a mirror is complete, or complete again.
+	mirror *delta.Mirror
+	fill   *fill
 	// isHeadDropped is set from an admin recovery that may have dropped head until the next sync.
 	isHeadDropped bool
 	// selectionID is the name by which sessions know the selection of partial.
@@ -35,14 +36,21 @@ type view struct {
 
 func (v *view) getTTL(now time.Duration) time.Duration { return max(v.deadline-now, 0) }
 
+func (v *view) getSource() delta.Source {
+	if v.mirror != nil {
+		return v.mirror
+	}
+	return v.partial
+}
+
 // deriveRecord answers an uncached query from the nodes held for other queries: an absent name, one
 // instance of a cached service, or anything in a mirror. It returns nil otherwise.
 func (v *view) deriveRecord(query Query) *Record {
 	selector := query.getSelector()
-	switch leaves, _, proven := v.partial.Select(selector); {
-	case !proven || v.head == nil:
+	switch subtree, isProven := v.getSource().FindSubtree(selector.Prefix); {
+	case !isProven || v.head == nil:
 		return nil
-	case leaves.Len() == 0:
+	case subtree.LeafCount == 0:
 		return absentRecord
 	case query.Instance != "":
 		return v.buildRecord(query, selector, nil)
@@ -57,15 +65,33 @@ func (v *view) deriveRecord(query Query) *Record {
 	}
 }
 
-// buildRecord returns the Record for a selector that the view covers. That is previous, which may
+// A valueList collects values, each after its length in two bytes.
+type valueList struct {
+	encoded []byte
+	count   int
+}
+
+var valueListPool = sync.Pool{New: func() any { return new(valueList) }}
+
+func (l *valueList) appendValue(value []byte) {
+	l.encoded, l.count = append(binary.BigEndian.AppendUint16(l.encoded, uint16(len(value))), value...), l.count+1
+}
+
+// buildRecord returns the Record for selector, or nil if the view does not prove it. That is previous, which may
 // be nil, if its contents have not changed.
-func (v *view) buildRecord(query Query, selector trie.Selector, previous *Record) *Record {
-	leaves, prefixCount, _ := v.partial.Select(selector)
-	complete := leaves.Len() == prefixCount
-	if previous != nil && previous.digest == leaves.Root() && previous.Complete == complete {
+func (v *view) buildRecord(query Query, selector delta.Selector, previous *Record) *Record {
+	values := valueListPool.Get().(*valueList)
+	defer valueListPool.Put(values)
+	*values = valueList{encoded: values.encoded[:0]}
+	if !v.getSource().VisitValues(selector, values.appendValue) {
+		return nil
+	}
+	subtree, _ := v.getSource().FindSubtree(selector.Prefix)
+	complete := values.count == subtree.LeafCount
+	if previous != nil && previous.values == string(values.encoded) && previous.Complete == complete {
 		return previous
 	}
-	record := &Record{Complete: complete, query: query, selector: selector, digest: leaves.Root(), leaves: leaves, leafCount: leaves.Len()}
+	record := &Record{Complete: complete, query: query, selector: selector, values: string(values.encoded), leafCount: values.count}
 	if previous != nil {
 		record.usedAt.Store(previous.usedAt.Load())
 		record.addedAt = previous.addedAt
@@ -74,40 +100,15 @@ func (v *view) buildRecord(query Query, selector trie.Selector, previous *Record
 }
 
 // decodeOnce must precede any use of Endpoints. Most records are replaced before a lookup needs them.
-// Previous is nil, or a Record whose unchanged endpoints are copied.
-func (r *Record) decodeOnce(previous *Record) {
+func (r *Record) decodeOnce() {
 	r.decoding.Do(func() {
-		if previous != nil {
-			previous.decodeOnce(nil)
+		r.Endpoints = make([]schema.Endpoint, 0, r.leafCount)
+		for rest := r.values; rest != ""; {
+			end := 2 + int(rest[0])<<8 + int(rest[1])
+			if leaf, ok := nametrie.ParseLeaf(rest[2:end]); ok && r.query.matchesLeaf(&leaf) {
+				r.Endpoints = append(r.Endpoints, leaf.Endpoint)
+			}
+			rest = rest[end:]
 		}
-		r.decodeEndpoints(r.leaves, cmp.Or(previous, &Record{}))
-		r.leaves = trie.Trie{}
 	})
-}
-
-// An endpointSource identifies the leaf from which an endpoint was decoded.
-type endpointSource struct {
-	// order is the start of the instance's half of the key.
-	order uint64
-	hash  schema.Hash
-}
-
-// decodeEndpoints sets the Record's endpoints from leaves, and copies the unchanged ones from previous.
-func (r *Record) decodeEndpoints(leaves trie.Trie, previous *Record) {
-	r.Endpoints, r.sources = make([]schema.Endpoint, 0, leaves.Len()), make([]endpointSource, 0, leaves.Len())
-	index := 0
-	for key, summary := range leaves.SummarizeFrom(trie.Key{}) {
-		source := endpointSource{binary.BigEndian.Uint64(key[nametrie.ServiceBits/8:]), summary.Hash}
-		for index < len(previous.sources) && previous.sources[index].order < source.order {
-			index++
-		}
-		if index < len(previous.sources) && previous.sources[index] == source {
-			r.Endpoints, r.sources = append(r.Endpoints, previous.Endpoints[index]), append(r.sources, source)
-			continue
-		}
-		var leaf nametrie.Leaf
-		if value, _ := leaves.Get(key); wire.Unmarshal(value, &leaf) == nil && r.query.matchesLeaf(&leaf) {
-			r.Endpoints, r.sources = append(r.Endpoints, leaf.Endpoint), append(r.sources, source)
-		}
-	}
 }

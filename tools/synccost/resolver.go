@@ -10,21 +10,21 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
 // One resolver in verifierStride verifies its replies. All of them would need several cores.
 const verifierStride = 64
 
-func drawSelection(seed uint64) trie.Selection {
+func drawSelection(seed uint64) delta.Selection {
 	popularity := rand.NewZipf(rand.New(rand.NewPCG(seed, 1)), popularityExponent, 1, serviceCount-1)
-	selection := trie.NewSelection(trie.Sample{Path: sha256.Sum256(fmt.Append(nil, seed)), MaxLeaves: nametrie.SampleSize})
+	selection := delta.NewSelection(delta.Sample{Path: sha256.Sum256(fmt.Append(nil, seed)), MaxLeaves: nametrie.SampleSize})
 	for len(selection.Selectors()) < servicesPerResolver {
-		selection = selection.Update([]trie.Selector{{Prefix: nametrie.ServicePrefix(formatService(popularity.Uint64())), Sampled: true}}, nil)
+		selection = selection.Update([]delta.Selector{{Prefix: nametrie.ServicePrefix(formatService(popularity.Uint64())), Sampled: true}}, nil)
 	}
 	return selection
 }
@@ -37,7 +37,7 @@ func (f *fleet) runResolver(ctx context.Context, address string, index uint64) e
 	}
 	context.AfterFunc(ctx, conn.Close)
 	selection := drawSelection(index)
-	partial := trie.NewPartial(selection.Sample())
+	partial := delta.NewPartial(selection.Sample())
 	request := names.SyncRequest{Held: &names.HeldSelection{Sample: selection.Sample(), Selectors: selection.Selectors()}}
 	var head *schema.Head
 	for ctx.Err() == nil {
@@ -50,12 +50,15 @@ func (f *fleet) runResolver(ctx context.Context, address string, index uint64) e
 		} else if err != nil {
 			return err
 		}
+		if err := reply.ExpandHeader(head); err != nil {
+			return err
+		}
 		if reply.Head != nil {
 			head = reply.Head
 		}
 		if index%verifierStride == 0 {
 			chain := f.client.Chain()
-			partial, err = trie.CheckDelta(partial, reply.Delta, head.Seal.NameRoot, selection)
+			partial, err = partial.Apply(reply.Delta, head.Seal.NameRoot, selection)
 			err = errors.Join(err, chain.VerifyHead(head), chain.VerifyFreshness(head, *request.Nonce, reply.Freshness))
 			if err != nil {
 				return err

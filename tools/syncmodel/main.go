@@ -17,7 +17,6 @@ func main() {
 	var options options
 	flag.IntVar(&options.instanceIDLength, "id-length", 16, "characters in an instance ID")
 	flag.Float64Var(&options.bandwidth, "bandwidth", 1250, "MB/s that a replica can send")
-	showsAlternatives := flag.Bool("alternatives", false, "estimate other designs instead")
 	showsCost, profile := flag.Bool("cost", false, "measure processor time and memory in the large fleet instead, with the next options"), flag.String("profile", "", "file for a CPU profile")
 	var cost costOptions
 	flag.IntVar(&cost.instanceCount, "instances", 1_000_000, "instances of 40,000 services")
@@ -45,10 +44,6 @@ func main() {
 	}
 	for _, scenario := range scenarios {
 		if flag.NArg() > 0 && !slices.Contains(flag.Args(), scenario.name) {
-			continue
-		}
-		if *showsAlternatives {
-			printAlternatives(scenario, options)
 			continue
 		}
 		result, err := runScenario(scenario, options)

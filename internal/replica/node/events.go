@@ -40,7 +40,7 @@ func (n *Node) handleAppended(batches []*ledger.Batch) {
 	n.proposer.ObserveExecution(n.executor.GetSlot())
 	n.signer.RecordBatches(batches)
 	for _, batch := range batches {
-		n.names.AddVersion(batch.View.Names())
+		n.names.AddVersion(batch.View.LogSize(), batch.View.Names())
 	}
 	n.committer.AddBatches(batches)
 	n.signer.ObserveAppend()

@@ -2,6 +2,7 @@ package nametrie
 
 import (
 	"encoding/hex"
+	"strings"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/trie"
@@ -59,6 +60,23 @@ type Leaf struct {
 func (l *Leaf) Wire(c *wire.Codec) {
 	l.Endpoint.Wire(c)
 	wire.Extension(c, &l.Section, codeSection)
+}
+
+// ParseLeaf decodes a value of the trie. The fields of the result are substrings of value.
+func ParseLeaf(value string) (leaf Leaf, ok bool) {
+	rest, ok := strings.CutPrefix(value, string(rune(schema.FormatVersion)))
+	readField := func() (field string) {
+		if ok = ok && len(rest) > 0 && len(rest) > int(rest[0]); ok {
+			field, rest = rest[1:][:rest[0]], rest[1:][rest[0]:]
+		}
+		return field
+	}
+	leaf.Service, leaf.Instance, leaf.Address, leaf.Datacenter = readField(), readField(), readField(), readField()
+	if rest != "" {
+		leaf.Section.Kind, rest = SectionKind(rest[0]), rest[1:]
+		leaf.Section.Label = readField()
+	}
+	return leaf, ok && rest == ""
 }
 
 // GetKey returns the leaf's key.

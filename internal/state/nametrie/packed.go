@@ -12,9 +12,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// CompactFormat is the packed format of deltas. A new endpoint takes about 20 bytes in it, and a new address 5.
-var CompactFormat = trie.Format{Leaves: leafCodec{}, GroupBits: ServiceBits}
-
 // The fields of a value, in order. The last is whatever follows the endpoint.
 const (
 	serviceField = iota
@@ -47,7 +44,9 @@ var symbolIndexes = func() (indexes [256]uint16) {
 
 var errMalformedLeaf = errors.New("packed leaf is truncated or has a field above 255 bytes")
 
-type leafCodec struct{}
+// A LeafCodec packs a value against a reference, which is a nearby value that both sides hold, or empty. A new endpoint
+// takes about 20 bytes, and a new address 5.
+type LeafCodec struct{}
 
 // splitFields returns empty fields and false unless value starts with an encoded endpoint.
 func splitFields(value []byte) (fields [fieldCount][]byte, ok bool) {
@@ -62,7 +61,8 @@ func splitFields(value []byte) (fields [fieldCount][]byte, ok bool) {
 	return fields, len(rest) <= math.MaxUint8
 }
 
-func (leafCodec) AppendValue(output, value, reference []byte) []byte {
+// AppendPacked appends the packed value to output.
+func (LeafCodec) AppendPacked(output, value, reference []byte) []byte {
 	fields, ok := splitFields(value)
 	references, _ := splitFields(reference)
 	start, flags := len(output), byte(0)
@@ -125,14 +125,15 @@ func appendAddress(output, address, reference []byte) (_ []byte, flags byte) {
 	return binary.BigEndian.AppendUint16(output, parsed.Port()), flags
 }
 
-func (leafCodec) ReadLeaf(input, reference []byte) (key trie.Key, value, rest []byte, err error) {
+// AppendUnpacked appends the value that is packed at the start of untrusted input to output, and returns its key and the rest of input.
+func (LeafCodec) AppendUnpacked(output, input, reference []byte) (extended []byte, key trie.Key, rest []byte, err error) {
 	r := leafReader{input: input}
 	if flags := r.readBytes(1)[0]; flags == rawValue {
-		value = bytes.Clone(r.readBytes(int(r.readWord())))
+		extended = append(output, r.readBytes(int(r.readWord()))...)
 	} else {
-		value = bytes.Clone(r.appendFields(make([]byte, 0, 256), flags, reference))
+		extended = r.appendFields(output, flags, reference)
 	}
-	return deriveKey(value), value, r.input, r.err
+	return extended, deriveKey(extended[len(output):]), r.input, r.err
 }
 
 // A leafReader sets err and returns zeros past the end of input.

@@ -31,7 +31,7 @@ var packedCases = []struct {
 
 func TestPackedValueLengths(t *testing.T) {
 	for _, test := range packedCases {
-		if packed := (leafCodec{}).AppendValue(nil, test.value, referenceValue); len(packed) != test.length {
+		if packed := (LeafCodec{}).AppendPacked(nil, test.value, referenceValue); len(packed) != test.length {
 			t.Errorf("%q is packed in %d bytes, expected %d", test.value, len(packed), test.length)
 		}
 	}
@@ -43,15 +43,20 @@ func FuzzPackedValue(f *testing.F) {
 		f.Add(referenceValue, test.value)
 	}
 	f.Fuzz(func(t *testing.T, value, reference []byte) {
-		var codec leafCodec
+		var expected Leaf
+		parsed, isParsed := ParseLeaf(string(value))
+		if wire.Unmarshal(value, &expected) == nil && (!isParsed || parsed != expected) {
+			t.Fatalf("%q is parsed as %+v (%t), expected %+v", value, parsed, isParsed, expected)
+		}
+		var codec LeafCodec
 		value = value[:min(len(value), 4096)]
-		_, _, _, _ = codec.ReadLeaf(value, reference) // must not panic
-		packed := append(codec.AppendValue(nil, value, reference), "next"...)
-		_, decoded, rest, err := codec.ReadLeaf(packed, reference)
+		_, _, _, _ = codec.AppendUnpacked(nil, value, reference) // must not panic
+		packed := append(codec.AppendPacked(nil, value, reference), "next"...)
+		decoded, _, rest, err := codec.AppendUnpacked(nil, packed, reference)
 		if err != nil || !bytes.Equal(decoded, value) || string(rest) != "next" {
 			t.Fatalf("value is %q before %q with error %v, expected %q", decoded, rest, err, value)
 		}
-		_, _, _, err = codec.ReadLeaf(packed[:len(packed)-len(rest)-1], reference)
+		_, _, _, err = codec.AppendUnpacked(nil, packed[:len(packed)-len(rest)-1], reference)
 		if err == nil {
 			t.Fatalf("truncated encoding of %q is accepted", value)
 		}

@@ -10,9 +10,6 @@ import (
 func (c *Cluster) NewDiscoveringResolver(datacenter string, hostKey schema.PublicKey, byAddress map[string]*Relay) (*names.Resolver, *Client) {
 	resolver, client := c.NewResolver(names.ResolverConfig{})
 	transport := newRelayTransport(client, nil)
-	for _, relay := range byAddress {
-		transport.sessions[relay] = relay.NewSession()
-	}
 	err := resolver.WatchRelays(datacenter, func(endpoints []schema.Endpoint) {
 		var relays []calling.Replica[*Relay]
 		for index, address := range names.RankRelays(endpoints, hostKey) {

@@ -18,14 +18,23 @@ type Relay struct {
 
 // NewRelay returns a Relay whose mirror starts to sync.
 func (c *Cluster) NewRelay() *Relay {
-	relay := &Relay{Upstream: c.newClient()}
+	relay := new(Relay)
+	c.RestartRelay(relay)
+	return relay
+}
+
+// RestartRelay replaces the process of relay with one that has no state and no Faults.
+func (c *Cluster) RestartRelay(relay *Relay) {
+	if relay.Upstream != nil {
+		relay.Upstream.IsPartitioned = true
+	}
+	*relay = Relay{Upstream: c.newClient()}
 	var err error
 	relay.Relay, err = names.NewRelay(c.Scheduler, relay.Upstream, c.newRandom(), func() bool { return relay.IsCongested },
 		func(names.Hedge) bool { return relay.IsCongested })
 	if err != nil {
 		panic(err)
 	}
-	return relay
 }
 
 // FetchConsistency implements names.Upstream.
@@ -41,14 +50,14 @@ func (c *Client) FetchConsistency(older, newer schema.Tree, done func(schema.Pro
 type relayTransport struct {
 	client   *Client
 	caller   *calling.Caller[*Relay]
-	sessions map[*Relay]*names.Session
+	sessions map[*names.Relay]*names.Session
 }
 
 func newRelayTransport(client *Client, relays []*Relay) *relayTransport {
-	r := &relayTransport{client: client, sessions: map[*Relay]*names.Session{}}
+	r := &relayTransport{client: client, sessions: map[*names.Relay]*names.Session{}}
 	var servers []calling.Replica[*Relay]
 	for _, relay := range relays {
-		servers, r.sessions[relay] = append(servers, calling.Replica[*Relay]{Key: relay}), relay.NewSession()
+		servers = append(servers, calling.Replica[*Relay]{Key: relay})
 	}
 	r.caller = calling.New(calling.Config[*Relay]{
 		Scheduler: client.cluster.Scheduler, Random: rand.New(client.cluster.newRandom()),
@@ -71,5 +80,10 @@ func (r *relayTransport) ExtendChain(relay *Relay, done func(error)) {
 }
 
 func (r *relayTransport) Sync(relay *Relay, payload []byte, _ *names.Hedge, reply func([]byte, error)) {
-	r.client.deliverSync(&relay.Faults, payload, reply, func() *names.Session { return r.sessions[relay] })
+	r.client.deliverSync(&relay.Faults, payload, reply, func() *names.Session {
+		if r.sessions[relay.Relay] == nil {
+			r.sessions[relay.Relay] = relay.NewSession()
+		}
+		return r.sessions[relay.Relay]
+	})
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -17,7 +17,7 @@ func TestSyncsOnManyConnectionsDelayNoOtherHost(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	hosts := enrollHostileHosts(t, workload, 2)
 	flooding, correct := hosts[0], hosts[1]
-	wholeTrie := &protocol.Sync{Payload: wire.Marshal(&names.SyncRequest{Held: &names.HeldSelection{Selectors: make([]trie.Selector, 1)}})}
+	wholeTrie := &protocol.Sync{Payload: wire.Marshal(&names.SyncRequest{Held: &names.HeldSelection{Selectors: make([]delta.Selector, 1)}})}
 	var served []*Client
 	for _, host := range append(slices.Repeat([]*Client{flooding}, connectionCount), correct) {
 		cluster.Replicas[0].Node.NewSession(schema.PublicKeyOf(host.Key), func(reply protocol.Frame) {

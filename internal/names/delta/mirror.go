@@ -1,0 +1,299 @@
+package delta
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// PageSize is the number of leaves in every page but the last. They take about 700 kB.
+	PageSize = 1 << 15
+	// MaxChanges bounds the changes of one update of a Mirror, and so the work that a forged one can cause.
+	MaxChanges = 1 << 19
+)
+
+// A Mirror is a verified copy of every leaf of one version of the name trie or, until it is complete, of those up to some key.
+type Mirror struct {
+	Trie       trie.Trie
+	IsComplete bool
+	// Sample is that of VisitValues.
+	Sample Sample
+}
+
+// GetLastKey returns the highest key in the Mirror, or nil if it is empty.
+func (m *Mirror) GetLastKey() *trie.Key {
+	n := m.Trie.RootNode()
+	if n.IsZero() {
+		return nil
+	}
+	for !n.IsLeaf() {
+		n = n.Child(1)
+	}
+	return new(n.Key())
+}
+
+// FindSubtree implements Source.
+func (m *Mirror) FindSubtree(prefix trie.Prefix) (subtree Subtree, isProven bool) {
+	leaves := m.Trie.Subtree(prefix)
+	return Subtree{leaves.Root(), leaves.Len()}, m.IsComplete
+}
+
+// VisitValues implements Source.
+func (m *Mirror) VisitValues(selector Selector, visit func(value []byte)) (isProven bool) {
+	leaves := m.Trie.Subtree(selector.Prefix)
+	var value []byte
+	visitWindow(leaves.RootNode(), m.Sample.getWindow(selector, leaves.Len()), func(leaf trie.Node) {
+		value = leaf.AppendValue(value[:0])
+		visit(value)
+	})
+	return m.IsComplete
+}
+
+func visitWindow(n trie.Node, w window, visit func(leaf trie.Node)) {
+	switch {
+	case w.length == 0:
+	case n.IsLeaf():
+		visit(n)
+	default:
+		left, right := w.split(n.Child(0).LeafCount(), n.LeafCount())
+		visitWindow(n.Child(0), left, visit)
+		visitWindow(n.Child(1), right, visit)
+	}
+}
+
+// Changes turn one version of the trie into another.
+type Changes struct {
+	Deleted []trie.Key
+	// Values holds SetCount leaves, each packed against the one before.
+	Values   []byte
+	SetCount uint32
+}
+
+// Wire implements the canonical encoding.
+func (c *Changes) Wire(codec *wire.Codec) {
+	wire.Slice(codec, &c.Deleted, MaxChanges, func(codec *wire.Codec, key *trie.Key) { codec.Fixed(key[:]) })
+	codec.Bytes(&c.Values, maxValueLength)
+	wire.Uint32(codec, &c.SetCount)
+}
+
+// Count returns the number of changed keys.
+func (c *Changes) Count() int { return len(c.Deleted) + int(c.SetCount) }
+
+type changeWriter struct {
+	Changes
+	reference, buffer []byte
+}
+
+func (w *changeWriter) setLeaf(leaf trie.Node) {
+	value := leaf.AppendValue(w.buffer[:0])
+	w.Values, w.SetCount = nameCodec.AppendPacked(w.Values, value, w.reference), w.SetCount+1
+	w.reference, w.buffer = value, w.reference
+}
+
+// ListChanges returns the changes from base to next, or more than MaxChanges of them.
+func ListChanges(base, next trie.Trie) Changes {
+	var w changeWriter
+	w.compareNodes(base.RootNode(), next.RootNode())
+	return w.Changes
+}
+
+func (w *changeWriter) compareNodes(base, next trie.Node) {
+	if base.IsSame(next) || w.Count() > MaxChanges || !base.IsZero() && !next.IsZero() && base.Hash() == next.Hash() {
+		return
+	}
+	// The two are compared below the first bit at which one of them branches, or at which they differ.
+	var keys [2]trie.Key
+	depth := trie.KeyBits
+	for index, n := range [2]trie.Node{base, next} {
+		if !n.IsZero() {
+			keys[index], depth = n.Key(), min(depth, n.Depth())
+		}
+	}
+	if !base.IsZero() && !next.IsZero() {
+		depth = min(depth, countCommonBits(&keys[0], &keys[1]))
+	}
+	switch {
+	case depth < trie.KeyBits:
+		for side := range 2 {
+			w.compareNodes(getHalf(base, &keys[0], depth, side), getHalf(next, &keys[1], depth, side))
+		}
+	case next.IsZero():
+		w.Deleted = append(w.Deleted, keys[0])
+	default:
+		w.setLeaf(next)
+	}
+}
+
+// getHalf returns the part of n whose keys have side as their bit at depth. N has key, and does not branch above depth.
+func getHalf(n trie.Node, key *trie.Key, depth, side int) trie.Node {
+	switch {
+	case n.IsZero():
+		return n
+	case n.Depth() == depth:
+		return n.Child(side)
+	case getBit(key, depth) == side:
+		return n
+	default:
+		return trie.Node{}
+	}
+}
+
+// A Page holds the PageSize leaves that follow some key, or all that do.
+type Page struct {
+	Leaves Changes
+	// Rest holds the subtrees that follow the last leaf, from the root down.
+	Rest []restSubtree
+}
+
+type restSubtree struct {
+	// depth is that of its parent.
+	depth     uint8
+	leafCount uint32
+	hash      schema.Hash
+}
+
+func (s *restSubtree) Wire(c *wire.Codec) {
+	wire.Uint8(c, &s.depth)
+	wire.Uint32(c, &s.leafCount)
+	s.hash.Wire(c)
+}
+
+// Wire implements the canonical encoding.
+func (p *Page) Wire(c *wire.Codec) {
+	p.Leaves.Wire(c)
+	wire.List(c, &p.Rest, trie.KeyBits)
+}
+
+// ProvePage returns the Page of names that follows the key after, or the first if that is nil.
+func ProvePage(names trie.Trie, after *trie.Key) *Page {
+	var w changeWriter
+	n, start := names.RootNode(), 0
+	if after != nil && !n.IsZero() {
+		start = countKeysUpTo(n, after)
+	}
+	end := min(start+PageSize, names.Len())
+	visitWindow(n, window{int32(start), int32(end - start)}, w.setLeaf)
+	page := &Page{Leaves: w.Changes}
+	for rank := end - 1; rank >= 0 && !n.IsLeaf(); {
+		if left, right := n.Child(0), n.Child(1); rank < left.LeafCount() {
+			page.Rest, n = append(page.Rest, restSubtree{uint8(n.Depth()), uint32(right.LeafCount()), right.Hash()}), left
+		} else {
+			rank, n = rank-left.LeafCount(), right
+		}
+	}
+	return page
+}
+
+// countKeysUpTo returns the number of keys below n that do not exceed last.
+func countKeysUpTo(n trie.Node, last *trie.Key) (count int) {
+	for {
+		key := n.Key()
+		switch isInside := !n.IsLeaf() && countCommonBits(&key, last) >= n.Depth(); {
+		case !isInside && bytes.Compare(key[:], last[:]) <= 0:
+			return count + n.LeafCount()
+		case !isInside:
+			return count
+		case getBit(last, n.Depth()) == 1:
+			count, n = count+n.Child(0).LeafCount(), n.Child(1)
+		default:
+			n = n.Child(0)
+		}
+	}
+}
+
+// Apply applies untrusted steps to m and then, unless m is complete, page. It returns the Mirror that has root, or an error.
+// OnStep, unless nil, gets the result of each step of a complete Mirror, which only its own root authenticates.
+func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep func(trie.Trie)) (*Mirror, error) {
+	editor, changeCount := m.Trie.Edit(), 0
+	var last *trie.Key
+	if !m.IsComplete {
+		last = cmp.Or(m.GetLastKey(), new(trie.Key))
+	}
+	for _, changes := range steps {
+		if changeCount += changes.Count(); changeCount > MaxChanges {
+			return nil, fmt.Errorf("update of a mirror has more than %d changes", MaxChanges)
+		}
+		if err := changes.applyTo(editor, last); err != nil {
+			return nil, err
+		}
+		if onStep != nil && m.IsComplete {
+			onStep(editor.Commit())
+		}
+	}
+	var rest []restSubtree
+	switch {
+	case m.IsComplete != (page == nil):
+		return nil, errors.New("update has a page although the mirror is complete, or none although it is not")
+	case page == nil:
+	case page.Leaves.Count() > PageSize || len(page.Rest) > 0 && page.Leaves.SetCount < PageSize:
+		return nil, fmt.Errorf("page has %d leaves, expected %d unless it is the last", page.Leaves.Count(), PageSize)
+	default:
+		if err := page.Leaves.applyTo(editor, nil); err != nil {
+			return nil, err
+		}
+		rest = page.Rest
+	}
+	next := &Mirror{Trie: editor.Commit(), IsComplete: len(rest) == 0, Sample: m.Sample}
+	if actual := next.computeRoot(rest); actual != root {
+		return nil, fmt.Errorf("update of a mirror gives root %s, expected %s", actual, root)
+	}
+	if !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < PageSize {
+		return nil, fmt.Errorf("page adds fewer than %d keys after %x", PageSize, *last)
+	}
+	return next, nil
+}
+
+// applyTo skips the keys above last, unless that is nil.
+func (c *Changes) applyTo(editor *trie.Editor, last *trie.Key) (err error) {
+	for _, key := range c.Deleted {
+		editor.Delete(key)
+	}
+	var reference, buffer []byte
+	input, valueLength := c.Values, 0
+	for range c.SetCount {
+		var key trie.Key
+		buffer, key, input, err = nameCodec.AppendUnpacked(buffer[:0], input, reference)
+		if valueLength += len(buffer); err != nil || valueLength > maxValueLength {
+			return cmp.Or(err, ErrTooLarge)
+		}
+		if reference = bytes.Clone(buffer); last == nil || bytes.Compare(key[:], last[:]) <= 0 {
+			editor.Set(key, reference)
+		}
+	}
+	if len(input) > 0 {
+		return fmt.Errorf("changes have %d trailing bytes", len(input))
+	}
+	return nil
+}
+
+// computeRoot returns the root of the trie that has the leaves of m, followed by rest.
+func (m *Mirror) computeRoot(rest []restSubtree) schema.Hash {
+	if len(rest) == 0 || m.Trie.Len() == 0 {
+		return m.Trie.Root()
+	}
+	var spine []trie.Node
+	n := m.Trie.RootNode()
+	for ; !n.IsLeaf(); n = n.Child(1) {
+		spine = append(spine, n)
+	}
+	last, hash, leafCount := n.Key(), n.Hash(), 1
+	for len(spine)+len(rest) > 0 {
+		left, right := hash, hash
+		var depth int
+		if len(rest) == 0 || len(spine) > 0 && spine[len(spine)-1].Depth() > int(rest[len(rest)-1].depth) {
+			n, spine = spine[len(spine)-1], spine[:len(spine)-1]
+			left, depth, leafCount = n.Child(0).Hash(), n.Depth(), leafCount+n.Child(0).LeafCount()
+		} else {
+			subtree := rest[len(rest)-1]
+			right, depth, leafCount, rest = subtree.hash, int(subtree.depth), leafCount+int(subtree.leafCount), rest[:len(rest)-1]
+		}
+		hash = hashInner(&header{trie.NewPrefix(last, depth).First(), depth, leafCount}, &left, &right)
+	}
+	return hash
+}

@@ -1,0 +1,144 @@
+// Package delta moves verified copies of the name trie from one version to another.
+//
+// A Partial holds the parts that a Selection names, and a delta changes both its version and its Selection.
+// A Mirror holds every leaf. It fills in pages, and follows the changes of each batch.
+//
+// Invariants: both are immutable, and hold only what a root has proven. A delta that a Partial accepts is complete:
+// it proves every selector of the Selection. See journal/names-partial-trie.md and journal/sync-roofline.md.
+package delta
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/state/trie"
+)
+
+// A Selector names the leaves in a prefix: all of them, or those that a Sample chooses.
+type Selector struct {
+	Prefix  trie.Prefix
+	Sampled bool
+}
+
+// Wire implements the canonical encoding.
+func (s *Selector) Wire(c *wire.Codec) {
+	s.Prefix.Wire(c)
+	c.Bool(&s.Sampled)
+}
+
+func compareSelectors(a, b Selector) int {
+	switch order := a.Prefix.Compare(b.Prefix); {
+	case order != 0 || a.Sampled == b.Sampled:
+		return order
+	case a.Sampled:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// byRankFlag is set in the encoding of MaxLeaves.
+const byRankFlag = 1 << 15
+
+// A Sample chooses from a prefix that has more than MaxLeaves leaves. It takes two thirds of MaxLeaves consecutive ones,
+// from the rank that Path gives as a fraction of their number. Every leaf is then equally likely, whoever has chosen
+// the keys, and the committed leaf counts prove that they are the right ones.
+type Sample struct {
+	Path trie.Key
+	// MaxLeaves is below 32,768.
+	MaxLeaves uint16
+}
+
+// Wire implements the canonical encoding.
+func (s *Sample) Wire(c *wire.Codec) {
+	c.Fixed(s.Path[:])
+	encoded := s.MaxLeaves | byRankFlag
+	if wire.Uint16(c, &encoded); encoded < byRankFlag {
+		c.Fail(errors.New("sample is not by rank"))
+	} else if c.Decoding() {
+		s.MaxLeaves = encoded &^ byRankFlag
+	}
+}
+
+// chooseWindow returns the sample of leafCount leaves.
+func (s *Sample) chooseWindow(leafCount int) window {
+	if leafCount <= max(1, int(s.MaxLeaves)) {
+		return window{0, int32(leafCount)}
+	}
+	start := uint64(binary.BigEndian.Uint32(s.Path[:])) * uint64(leafCount) >> 32
+	return window{int32(start), max(1, 2*int32(s.MaxLeaves)/3)}
+}
+
+// A window is length consecutive leaves of a node from the rank start, continuing at the first leaf
+// after the last. The empty window is the zero value.
+type window struct{ start, length int32 }
+
+// split returns the windows of the children of a node with leafCount leaves, leftCount on its left.
+func (w window) split(leftCount, leafCount int) (left, right window) {
+	return w.intersect(0, leftCount, leafCount), w.intersect(leftCount, leafCount, leafCount)
+}
+
+// intersect returns the part of w in the ranks from first to before end, relative to first.
+func (w window) intersect(first, end, leafCount int) window {
+	windowEnd := int(w.start) + int(w.length)
+	direct := max(0, min(windowEnd, end)-max(int(w.start), first))
+	wrapped := max(0, min(windowEnd-leafCount, end)-first)
+	if direct == 0 {
+		return window{0, int32(wrapped)}
+	}
+	return window{max(0, w.start-int32(first)), int32(direct + wrapped)}
+}
+
+// MaxSelectors bounds a Selection.
+const MaxSelectors = 4096
+
+// A Selection is an immutable set of at most MaxSelectors selectors that share one Sample.
+type Selection struct {
+	sample    Sample
+	selectors []Selector // sorted and distinct
+	// words holds the first word of each selector, or is nil if one is no longer than that.
+	words []uint64
+}
+
+// NewSelection returns the empty Selection whose sampled selectors will use sample.
+func NewSelection(sample Sample) Selection { return Selection{sample: sample} }
+
+// Sample returns the Selection's Sample.
+func (s Selection) Sample() Sample { return s.sample }
+
+// Selectors returns the selectors in order. The caller must not modify them.
+func (s Selection) Selectors() []Selector { return s.selectors }
+
+// Update returns the Selection without the selectors in remove and then with those in add.
+func (s Selection) Update(add, remove []Selector) Selection {
+	if len(add)+len(remove) == 0 {
+		return s
+	}
+	add, remove = slices.Clone(add), slices.Clone(remove)
+	slices.SortFunc(add, compareSelectors)
+	slices.SortFunc(remove, compareSelectors)
+	merged := make([]Selector, 0, len(s.selectors)+len(add))
+	for _, selector := range s.selectors {
+		for len(add) > 0 && compareSelectors(add[0], selector) <= 0 {
+			merged, add = append(merged, add[0]), add[1:]
+		}
+		for len(remove) > 0 && compareSelectors(remove[0], selector) < 0 {
+			remove = remove[1:]
+		}
+		if len(remove) == 0 || remove[0] != selector {
+			merged = append(merged, selector)
+		}
+	}
+	merged = slices.Compact(append(merged, add...))
+	words := make([]uint64, len(merged))
+	for index, selector := range merged {
+		if selector.Prefix.Len() <= wordBits {
+			return Selection{sample: s.sample, selectors: merged}
+		}
+		key := selector.Prefix.First()
+		words[index] = binary.BigEndian.Uint64(key[:])
+	}
+	return Selection{s.sample, merged, words}
+}
