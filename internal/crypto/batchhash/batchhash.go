@@ -23,6 +23,7 @@ func Sum256[Digest ~[sha256.Size]byte](digests []Digest, messages [][]byte) {
 			}
 			continue
 		}
+		clearUpperBits()
 		for i, message := range group {
 			digests[start+i] = sha256.Sum256(message)
 		}

@@ -10,6 +10,14 @@ import (
 
 var hasAVX512 = archsimd.X86.AVX512()
 
+// clearUpperBits precedes the standard library's SHA-256. In this build the runtime leaves the upper halves of the vector
+// registers in use after each preemption, which makes that code 30 times as slow on some processors.
+func clearUpperBits() {
+	if hasAVX512 {
+		archsimd.ClearAVXUpperBits()
+	}
+}
+
 // One block in every lane takes as long as this many blocks of a single message.
 const vectorCost256, vectorCost512 = 10, 2
 

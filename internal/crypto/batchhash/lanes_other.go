@@ -9,3 +9,5 @@ func sumLanes256(*[laneCount256][32]byte, [][]byte) {
 	panic("batchhash: this build has no vector code")
 }
 func sumLanes512([][64]byte, [][]byte) { panic("batchhash: this build has no vector code") }
+
+func clearUpperBits() {}

@@ -95,3 +95,20 @@ func (p *Point) MultiplyBase(scalar *edwards25519.Scalar) *Point {
 	}
 	return p
 }
+
+// MultiplyBaseAll is MultiplyBase for each scalar. With vector code, eight take about as long as one.
+func MultiplyBaseAll(scalars []edwards25519.Scalar) []Point {
+	products := make([]Point, len(scalars))
+	for start := 0; start < len(scalars); start += laneCount {
+		group := scalars[start:min(start+laneCount, len(scalars))]
+		if hasLanes && len(group) > 1 {
+			workcount.Add(workcount.BaseMultiplication, len(group)) // the simulator's time must not depend on the build
+			multiplyBaseLanes(products[start:], group)
+			continue
+		}
+		for i := range group {
+			products[start+i].MultiplyBase(&group[i])
+		}
+	}
+	return products
+}

@@ -6,6 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/crypto/curve"
 	"github.com/lomafreight/septet/schema"
 )
@@ -66,27 +67,41 @@ func GenerateHashedNonces(share *SecretShare, entropy *[32]byte, count int) (Non
 
 // deriveEighths returns an eighth of each of the first scalarCount scalars times the base point.
 func (b *NonceBlock) deriveEighths(scalarCount int) []curve.Point {
-	eighths := make([]curve.Point, scalarCount)
-	var scalar edwards25519.Scalar
-	for i := range eighths {
-		b.deriveScalar(&scalar, i)
-		eighths[i].MultiplyBase(scalar.Multiply(&scalar, inverseCofactor))
+	inputs := make([]nonceInput, scalarCount)
+	for i := range inputs {
+		b.writeInput(&inputs[i], i)
 	}
-	return eighths
+	scalars := deriveScalars(inputs)
+	defer clear(scalars)
+	for i := range scalars {
+		scalars[i].Multiply(&scalars[i], inverseCofactor)
+	}
+	return curve.MultiplyBaseAll(scalars)
 }
 
-// deriveScalar sets scalar to the hashed nonce at scalarIndex. For FROST3 it is the hiding half of nonce
+// A nonceInput is what a secret scalar is the hash of.
+type nonceInput [len(nonceDomain) + 32 + 1]byte
+
+// writeInput sets input to that of the hashed nonce at scalarIndex. For FROST3 it is the hiding half of nonce
 // scalarIndex/2 if scalarIndex is even, and otherwise its binding half.
-func (b *NonceBlock) deriveScalar(scalar *edwards25519.Scalar, scalarIndex int) {
-	var input [len(nonceDomain) + len(b.seed) + 1]byte
-	defer clear(input[:])
+func (b *NonceBlock) writeInput(input *nonceInput, scalarIndex int) {
 	copy(input[:], nonceDomain)
 	copy(input[len(nonceDomain):], b.seed[:])
 	if b.points != nil {
 		scalarIndex += 2 * MaxNonceBlockSize // so that the two schemes have no scalar in common
 	}
 	input[len(input)-1] = byte(scalarIndex)
-	hashToScalar(scalar, input[:])
+}
+
+// deriveScalars erases inputs.
+func deriveScalars(inputs []nonceInput) []edwards25519.Scalar {
+	defer clear(inputs)
+	messages, scalars := make([][]byte, len(inputs)), make([]edwards25519.Scalar, len(inputs))
+	for i := range inputs {
+		messages[i] = inputs[i][:]
+	}
+	hashToScalars(scalars, messages)
+	return scalars
 }
 
 // TakeRange moves count nonces from firstIndex to a new block. If b lacks one of them, or count is
@@ -112,25 +127,48 @@ func (b *NonceBlock) listUnusedPoints() []Eighth {
 // ExtractNonces returns all nonces of blocks in order, and erases blocks.
 func ExtractNonces(blocks []NonceBlock) []Nonce {
 	defer clear(blocks)
-	count := 0
+	count, scalarCount := 0, 0
 	for i := range blocks {
-		count += bits.OnesCount64(blocks[i].unusedMask)
+		unusedCount := bits.OnesCount64(blocks[i].unusedMask)
+		count, scalarCount = count+unusedCount, scalarCount+unusedCount*blocks[i].countHalves()
 	}
-	nonces := make([]Nonce, 0, count) // growth would leave copies behind
+	nonces, inputs := make([]Nonce, 0, count), make([]nonceInput, 0, scalarCount) // growth would leave copies behind
 	for i := range blocks {
-		for mask := blocks[i].unusedMask; mask != 0; mask &= mask - 1 {
-			nonce := Nonce{isHashed: blocks[i].points != nil}
-			index := bits.TrailingZeros64(mask)
-			if nonce.isHashed {
-				blocks[i].deriveScalar(&nonce.hiding, index)
-			} else {
-				blocks[i].deriveScalar(&nonce.hiding, 2*index)
-				blocks[i].deriveScalar(&nonce.binding, 2*index+1)
+		block := &blocks[i]
+		for mask := block.unusedMask; mask != 0; mask &= mask - 1 {
+			nonces = append(nonces, Nonce{isHashed: block.points != nil})
+			for half := range block.countHalves() {
+				inputs = inputs[:len(inputs)+1]
+				block.writeInput(&inputs[len(inputs)-1], block.countHalves()*bits.TrailingZeros64(mask)+half)
 			}
-			nonces = append(nonces, nonce)
+		}
+	}
+	scalars := deriveScalars(inputs)
+	defer clear(scalars)
+	for i := range nonces {
+		if nonces[i].hiding, scalars = scalars[0], scalars[1:]; !nonces[i].isHashed {
+			nonces[i].binding, scalars = scalars[0], scalars[1:]
 		}
 	}
 	return nonces
+}
+
+// countHalves returns the number of scalars in each nonce.
+func (b *NonceBlock) countHalves() int {
+	if b.points != nil {
+		return 1
+	}
+	return 2
+}
+
+// hashToScalars is hashToScalar for each message.
+func hashToScalars(scalars []edwards25519.Scalar, messages [][]byte) {
+	digests := make([][sha512.Size]byte, len(messages))
+	defer clear(digests)
+	batchhash.Sum512(digests, messages)
+	for i := range digests {
+		_, _ = scalars[i].SetUniformBytes(digests[i][:]) // fails only on a wrong length
+	}
 }
 
 // hashToScalar sets scalar to the SHA-512 digest of input, modulo the group order.

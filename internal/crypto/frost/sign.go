@@ -7,11 +7,15 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/crypto/curve"
 )
 
 // bindingFactorDomain has 32 bytes that encode no point, so no challenge hashes the same input.
 const bindingFactorDomain = "septet/v1/frost3/binding-factor/"
+
+// challengeGroupLength challenges share a buffer.
+const challengeGroupLength = 16
 
 // An Input is one message to sign.
 type Input struct {
@@ -145,12 +149,15 @@ func decodeBatch(signers *SignerSet, inputs []Input, sums []Commitment) (b *Batc
 // deriveChallenges encodes groupCommitments and computes the challenges of RFC 8032.
 func (b *Batch) deriveChallenges(inputs []Input) {
 	coordinates := curve.Normalize(b.groupCommitments)
-	var buffer []byte
-	for i, input := range inputs {
-		b.encodedGroupCommitments[i] = coordinates[i].Bytes()
-		buffer = append(append(buffer[:0], b.encodedGroupCommitments[i][:]...), input.Key.encoding[:]...)
-		buffer = append(buffer, input.Message...)
-		hashToScalar(&b.challenges[i], buffer)
+	var buffer batchhash.Buffer
+	for start := 0; start < len(inputs); start += challengeGroupLength {
+		buffer.Reset()
+		for i := start; i < min(start+challengeGroupLength, len(inputs)); i++ {
+			b.encodedGroupCommitments[i] = coordinates[i].Bytes()
+			buffer.Bytes = append(append(append(buffer.Bytes, b.encodedGroupCommitments[i][:]...), inputs[i].Key.encoding[:]...), inputs[i].Message...)
+			buffer.EndMessage()
+		}
+		hashToScalars(b.challenges[start:], buffer.ListMessages())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/crypto/curve"
 	"github.com/lomafreight/septet/schema"
 )
@@ -19,18 +20,22 @@ const (
 	transcriptDomain  = "septet/v1/signing-transcript/"
 )
 
-// hashNoncePoint returns the commitment of signer to point, which determines point if that decodes.
-func hashNoncePoint(signer schema.MemberID, point *Eighth) schema.Hash {
-	var buffer [len(nonceHashDomain) + 2 + 32]byte
-	encoding := (*curve.Affine)(point).Bytes()
-	input := binary.BigEndian.AppendUint16(append(buffer[:0], nonceHashDomain...), uint16(signer))
-	return sha256.Sum256(append(input, encoding[:]...))
-}
-
+// hashNoncePoints returns the commitment of signer to each point, which determines the point if that decodes.
 func hashNoncePoints(signer schema.MemberID, points []Eighth) []schema.Hash {
+	const groupLength = 16
+	var inputs [groupLength][len(nonceHashDomain) + 2 + 32]byte
+	var messages [groupLength][]byte
+	for i := range inputs {
+		binary.BigEndian.AppendUint16(append(inputs[i][:0], nonceHashDomain...), uint16(signer))
+		messages[i] = inputs[i][:]
+	}
 	hashes := make([]schema.Hash, len(points))
-	for i := range points {
-		hashes[i] = hashNoncePoint(signer, &points[i])
+	for start := 0; start < len(points); start += groupLength {
+		group := points[start:min(start+groupLength, len(points))]
+		for i := range group {
+			*(*[32]byte)(inputs[i][len(nonceHashDomain)+2:]) = (*curve.Affine)(&group[i]).Bytes()
+		}
+		batchhash.Sum256(hashes[start:], messages[:len(group)])
 	}
 	return hashes
 }

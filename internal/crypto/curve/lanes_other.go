@@ -1,0 +1,9 @@
+//go:build !(goexperiment.simd && amd64)
+
+package curve
+
+import "filippo.io/edwards25519"
+
+const hasLanes, laneCount = false, 8
+
+func multiplyBaseLanes([]Point, []edwards25519.Scalar) { panic("curve: this build has no vector code") }
