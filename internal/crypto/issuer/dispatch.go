@@ -20,7 +20,7 @@ type coordinatorLane struct {
 	batches     []*batch // oldest first
 	earlyJobs   []earlyJob
 
-	poolSize, reserveSize int
+	poolSize int
 	// quota mirrors that of a signer that is in every session.
 	quota                           quota
 	hedgeTimeout, earlyHedgeTimeout time.Duration // as of the latest dispatch
@@ -30,7 +30,7 @@ type coordinatorLane struct {
 	hedgeCredit   int
 	creditedUntil time.Duration
 
-	dispatchScheduled, tickScheduled, isReserveScheduled bool
+	dispatchScheduled, tickScheduled bool
 }
 
 // A batch is tasks that are signed together, in as many sessions as it takes.

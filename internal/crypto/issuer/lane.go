@@ -41,7 +41,6 @@ type laneLimits struct {
 	window      int // targets that a coordinator has in sessions; a signer queues twice as many
 	minPoolSize int // commitments that a coordinator holds before any demand
 	maxPoolSize int // commitments that demand makes it hold
-	maxReserve  int // commitments that it may collect while idle
 	// maxNonceBlocks, a power of two, covers a full pool at a signer, and the requests in transit.
 	maxNonceBlocks int
 	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
@@ -54,15 +53,15 @@ type laneLimits struct {
 
 var limitsByLane = [LaneCount]laneLimits{
 	BulkLane: {
-		class: sched.Bulk, maxWaiters: 1 << 18, window: 2048, minPoolSize: 8, maxPoolSize: 2048, maxReserve: 1 << 15,
+		class: sched.Bulk, maxWaiters: 1 << 18, window: 2048, minPoolSize: 8, maxPoolSize: 2048,
 		maxNonceBlocks: 1024, maxJobs: 6, nonceCost: 400 * time.Microsecond, shareCost: -200 * time.Microsecond,
 	},
 	InteractiveLane: {
-		class: sched.Urgent, maxWaiters: busyTargetCount - 1, window: busyTargetCount, minPoolSize: 8, maxPoolSize: 128, maxReserve: 128,
+		class: sched.Urgent, maxWaiters: busyTargetCount - 1, window: busyTargetCount, minPoolSize: 8, maxPoolSize: 128,
 		maxNonceBlocks: 256, maxJobs: 2, nonceCost: 400 * time.Microsecond, shareCost: 400 * time.Microsecond,
 	},
 	UrgentLane: {
-		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64, maxReserve: 64,
+		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64,
 		maxNonceBlocks: 128, maxJobs: 1, nonceCost: time.Millisecond, shareCost: time.Millisecond,
 	},
 }

@@ -118,7 +118,7 @@ func (c *coordinator) handleCommitmentResponse(from schema.MemberID, response *C
 		return errors.New("response has no commitments")
 	}
 	pool, now := &member.pool, c.config.Scheduler.Now()
-	if pool.count >= lane.maxReserve {
+	if pool.count >= lane.maxPoolSize {
 		return nil // the response to a request that was presumed lost
 	}
 	for i := range response.Commitments {

@@ -202,7 +202,6 @@ func (n *Node) runPollTasks() {
 		n.syncer.RepairSnapshots()
 	}
 	n.intake.ReviewSubmissions()
-	n.signer.BuildReserve()
 	n.renewer.RunDueTasks()
 }
 

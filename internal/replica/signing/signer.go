@@ -22,8 +22,8 @@ import (
 const (
 	// Timeout bounds one threshold signature, the wait behind others included.
 	Timeout = 30 * time.Second
-	// minReserveFleetSize is the number of instances below which a storm is too short to prepare for.
-	minReserveFleetSize = 20_000
+	// minStormSize is the number of instances below which a storm is too short to prepare for.
+	minStormSize = 20_000
 	// instancesPerHost is that of a dense host. It predicts the first storm of a fleet that has only enrolled.
 	instancesPerHost = 160
 )
@@ -51,8 +51,6 @@ type Config struct {
 	Committer interface{ GetView() *state.View }
 	// IsPromised reports whether the replica has signed a recovery, and so releases no share.
 	IsPromised func() bool
-	// IsBusy reports whether background work would delay requests.
-	IsBusy func() bool
 	// OnHeadSigned takes each head with a new origin signature, before the caller of SignHead does.
 	OnHeadSigned func(*schema.Head)
 }
@@ -244,21 +242,9 @@ func (s *Signer) Receive(from schema.MemberID, payload []byte) error {
 	return s.issuer.Receive(from, payload)
 }
 
-// BuildReserve prepares, while the replica is idle, for its share of a storm of the whole fleet.
-func (s *Signer) BuildReserve() {
-	if s.issuer == nil {
-		return
-	}
-	stormSize := PredictStormSize(s.Committer.GetView())
-	if s.IsBusy() {
-		stormSize = 0
-	}
-	s.issuer.BuildReserve(stormSize)
-}
-
 // PredictStormSize returns the number of certificates in a storm of the whole fleet, or 0 if that needs no preparation.
 func PredictStormSize(view *state.View) int {
-	if fleetSize := max(view.CountEndpoints(), view.CountHosts()*instancesPerHost); fleetSize >= minReserveFleetSize {
+	if fleetSize := max(view.CountEndpoints(), view.CountHosts()*instancesPerHost); fleetSize >= minStormSize {
 		return fleetSize
 	}
 	return 0

@@ -22,8 +22,7 @@ const (
 	stormMaxDelay       = 1500 * time.Microsecond
 	stormCoreCount      = 2.5
 	stormBytesPerSecond = 40e6
-	// Hosts beyond maxKeyCount share their keys. A larger fleet would have the replicas compute a reserve of
-	// nonces, which takes longer than a short Storm.
+	// Hosts beyond maxKeyCount share their keys. That keeps the enrolment short.
 	maxKeyCount = 99
 	// warmUpDuration fills the commitment pools, and is not measured.
 	warmUpDuration = 500 * time.Millisecond
