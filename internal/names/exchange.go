@@ -37,7 +37,7 @@ type exchange struct {
 	epoch                            uint64
 	cancels                          []func()
 	hasTriedRelays, hasTriedReplicas bool
-	relayFailureCount                int
+	relayFailures
 	// attempts holds those at replicas, in order.
 	attempts    []*attempt
 	hasTimedOut bool
@@ -95,7 +95,7 @@ func (r *Resolver) startExchange() {
 	if r.shouldTryRelays(e) {
 		r.callRelays(e)
 	} else {
-		r.callReplicas(e)
+		r.leaveRelays(e)
 	}
 }
 
@@ -241,10 +241,7 @@ func (r *Resolver) handleReply(e *exchange, a *attempt, t *transition, payload [
 }
 
 func (r *Resolver) failAttempt(e *exchange, a *attempt, err error) {
-	switch {
-	case a.isAtRelay:
-		e.relayFailureCount++
-	case a.member != nil && (getRefusal(err) != nil || getRefusal(e.cause) == nil):
+	if a.member != nil && (getRefusal(err) != nil || getRefusal(e.cause) == nil) {
 		e.cause = fmt.Errorf("%s: %w", a.member.Name, err)
 	}
 	if e.nonce == nil && !a.isAtRelay && mayBeBehind(err) {
@@ -252,8 +249,8 @@ func (r *Resolver) failAttempt(e *exchange, a *attempt, err error) {
 	}
 	a.hasEnded = true
 	a.finish(err)
-	if a.isAtRelay && e.relayFailureCount >= MaxRelayAttempts {
-		r.callReplicas(e)
+	if a.isAtRelay {
+		r.handleRelayFailure(e, err)
 	}
 }
 
@@ -288,8 +285,8 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 func (r *Resolver) failExchange(e *exchange, summary error) {
 	err := e.describeFailure(summary)
 	retryAt := max(e.startedAt+RefreshInterval, r.config.Scheduler.Now()+backoff.Draw(rand.New(r.random), minHedgeInterval/2, minHedgeInterval*3/2))
-	// The replicas have done no better than the relays, so a fleet does not leave those during an outage.
-	r.relays, r.correctLatency = relayChoice{}, 0
+	r.resetRelayChoice(e)
+	r.correctLatency = 0
 	if e.nonce == nil {
 		r.nextSyncAt, r.isSuspended = retryAt, r.isFallback && !r.isRequired
 		r.failStaleWatches(err)

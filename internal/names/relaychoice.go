@@ -1,17 +1,22 @@
 package names
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/net/calling"
 )
 
 // Any number of relays may be faulty, so an exchange gives them only the time that the replicas do
 // not need. See journal/relay-tier.md.
 const (
-	// MaxRelayAttempts is the number of relays that one sync tries.
+	// A sync goes to the replicas once MaxRelayAttempts relays have answered it in vain. If they do not answer, it tries one
+	// more, which is of another datacenter.
 	MaxRelayAttempts = 2
 	// fallbackReserve is the time before its deadline at which a sync goes to the replicas too.
 	fallbackReserve = 1500 * time.Millisecond
@@ -26,6 +31,17 @@ type relayChoice struct {
 	isCurrent bool
 	// failingSince is the time of the first fallback after a relay's reply, or 0.
 	failingSince, retryAt time.Duration
+	// outageStart is the time of the first sync that both tiers have failed since the last reply, or 0. Until
+	// replicaRetryAt, a sync that the relays refuse as unavailable stays with them.
+	outageStart, replicaRetryAt time.Duration
+	outageCause                 error
+}
+
+// relayFailures counts the failed attempts of one exchange at relays.
+type relayFailures struct {
+	failureCount, answerCount int
+	// claimsOutage is set once a relay has given a temporary refusal.
+	claimsOutage bool
 }
 
 // shouldTryRelays sends a sync without a nonce to the relays only if the resolver's head came from one.
@@ -46,20 +62,64 @@ func (r *Resolver) callRelays(e *exchange) {
 	}
 	e.hasTriedRelays = true
 	e.cancels = append(e.cancels, r.config.Relays.startCall(syncCall{
-		hedgeInterval: delay / MaxRelayAttempts, maxAttempts: MaxRelayAttempts,
+		hedgeInterval: delay / (MaxRelayAttempts + 1), maxAttempts: MaxRelayAttempts + 1,
 		reject: func(error) { r.callReplicas(e) },
 		send: func(a *attempt) {
 			a.isAtRelay = true
 			r.sendRequest(e, a, e.transition, a.server != r.sessionServer)
 		},
 	}))
-	r.afterInExchange(delay, r.callReplicas)
+	r.afterInExchange(delay, r.leaveRelays)
+}
+
+func (r *Resolver) handleRelayFailure(e *exchange, err error) {
+	refusal := getRefusal(err)
+	if e.failureCount++; refusal != nil || errors.Is(err, calling.ErrInvalidReply) {
+		e.answerCount++
+	}
+	e.claimsOutage = e.claimsOutage || refusal != nil && refusal.Code.Temporary()
+	if r.config.Relays == nil || e.answerCount >= MaxRelayAttempts || e.failureCount >= min(MaxRelayAttempts+1, r.config.Relays.countServers()) {
+		r.leaveRelays(e)
+	}
+}
+
+// leaveRelays calls the replicas, unless those have recently confirmed an outage that the relays still claim.
+func (r *Resolver) leaveRelays(e *exchange) {
+	isCovered := e.claimsOutage
+	if e.nonce == nil { // Only a replica can answer a stale lookup, and the reserved watches can wait.
+		isCovered = len(r.waiters) == 0 && !slices.ContainsFunc(r.watches, r.awaitsStaleRecord) && !r.isFallback
+	}
+	switch {
+	case r.exchange != e:
+	case isCovered && !e.hasTriedReplicas && e.startedAt < r.relays.replicaRetryAt:
+		e.cause = r.relays.outageCause
+		r.failExchange(e, errors.New("the relays have refused the sync"))
+	default:
+		r.callReplicas(e)
+	}
+}
+
+// resetRelayChoice follows the failure of e. The replicas have done no better than the relays, so a fleet does not leave those during an outage.
+func (r *Resolver) resetRelayChoice(e *exchange) {
+	choice, now := &r.relays, r.config.Scheduler.Now()
+	choice.isCurrent, choice.failingSince, choice.retryAt = false, 0, 0
+	if e.claimsOutage && e.hasTriedReplicas {
+		choice.outageStart, choice.outageCause = cmp.Or(choice.outageStart, now), e.cause
+		choice.replicaRetryAt = now + r.drawRelayBackoff(now-choice.outageStart)
+	}
+}
+
+func (r *Resolver) drawRelayBackoff(elapsed time.Duration) time.Duration {
+	delay := min(max(elapsed, MaxStaleness), maxRelayBackoff)
+	return backoff.Draw(rand.New(r.random), delay/2, delay*3/2)
 }
 
 // updateRelayChoice takes the attempt whose reply has completed e.
 func (r *Resolver) updateRelayChoice(e *exchange, winner *attempt) {
 	choice, now := &r.relays, r.config.Scheduler.Now()
-	choice.isCurrent = winner.isAtRelay
+	if choice.isCurrent = winner.isAtRelay; e.nonce != nil {
+		choice.outageStart, choice.replicaRetryAt = 0, 0
+	}
 	switch {
 	case winner.isAtRelay:
 		choice.failingSince = 0
@@ -67,7 +127,6 @@ func (r *Resolver) updateRelayChoice(e *exchange, winner *attempt) {
 		if choice.failingSince == 0 {
 			choice.failingSince = now
 		}
-		delay := min(max(now-choice.failingSince, MaxStaleness), maxRelayBackoff)
-		choice.retryAt = now + backoff.Draw(rand.New(r.random), delay/2, delay*3/2)
+		choice.retryAt = now + r.drawRelayBackoff(now-choice.failingSince)
 	}
 }

@@ -24,6 +24,7 @@ type Transport[K comparable] interface {
 // A Tier is the replicas, or a host's relays.
 type Tier interface {
 	startCall(call syncCall) (cancel func())
+	countServers() int
 }
 
 // NewTier returns the Tier of the servers that transport reaches.
@@ -59,6 +60,8 @@ type attempt struct {
 }
 
 type tier[K comparable] struct{ Transport[K] }
+
+func (t tier[K]) countServers() int { return len(t.GetCaller().RankReplicas()) }
 
 func (t tier[K]) startCall(call syncCall) (cancel func()) {
 	started := &calling.Call[K]{

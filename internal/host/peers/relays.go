@@ -214,7 +214,7 @@ func (s *Set) useRelays(relays []Relay) {
 		r.peers, destinations = append(r.peers, peer), append(destinations, calling.Replica[*Peer]{Key: peer, Rank: rank})
 	}
 	if r.caller == nil {
-		r.caller = s.newCaller()
+		r.caller = s.newCaller(relaySilenceTimeout)
 	}
 	if len(destinations) > 0 { // Otherwise the running calls keep their relays, until they reach the replicas.
 		r.caller.SetReplicas(destinations, relayConnectionCount-1)
@@ -244,12 +244,13 @@ func (s *Set) ConnectToRelays() {
 	}
 }
 
-// isPreferredRelay reports whether p is one of the relays that get the host's next request.
+// isPreferredRelay reports whether p is one of the most preferred connected relays.
 func (s *Set) isPreferredRelay(p *Peer) bool {
 	if !slices.Contains(s.relays.peers, p) {
 		return false
 	}
-	return slices.Index(s.relays.caller.RankReplicas(), p) < relayConnectionCount
+	connected := slices.DeleteFunc(s.relays.caller.RankReplicas(), func(other *Peer) bool { return other.getConnectionState() != calling.Connected })
+	return slices.Index(connected, p) < relayConnectionCount
 }
 
 // AttachRelays makes resolver sync through the relays, and follow the log's lists of them. It must precede the first sync.

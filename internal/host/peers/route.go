@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -14,8 +15,11 @@ import (
 // Any number of relays may be faulty, so a call ViaRelays reaches the replicas in bounded time whatever they do. Yet a
 // whole fleet must not turn to the replicas because those are loaded or down. See journal/relay-routing.md.
 const (
-	// relaySilenceTimeout is the fallback delay while no relay has responded to the call.
-	relaySilenceTimeout = 1500 * time.Millisecond
+	// A relay answers or accepts a call at once. One that has not for relaySilenceTimeout is replaced, and if none has
+	// for silentFallbackDelay, the call goes to the replicas too.
+	relaySilenceTimeout, silentFallbackDelay = 750 * time.Millisecond, 2500 * time.Millisecond
+	// minRelayHedgeDelay lets a relay hedge its own call to a distant replica, before a read goes to the next relay.
+	minRelayHedgeDelay = 500 * time.Millisecond
 	// The fallback delay is from relayStallTimeout to twice that if a relay claims to wait for the replicas. It exceeds
 	// the time in which they serve a whole fleet.
 	relayStallTimeout = 40 * time.Second
@@ -72,7 +76,7 @@ type relayedCall struct {
 func (c *call) callRelays() {
 	relays, now := &c.set.relays, c.startedAt
 	r := &relayedCall{record: &relays.reads, policy: &calling.Call[*Peer]{
-		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: c.options.MinTimeout, KeepsConnections: true,
+		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: cmp.Or(c.options.MinTimeout, minRelayHedgeDelay),
 	}}
 	if request, isSubmit := c.message.(*protocol.Submit); isSubmit {
 		r.record, r.submit = &relays.requests, &protocol.RelayedSubmit{Request: request.Request}
@@ -93,22 +97,26 @@ func (c *call) callRelays() {
 	case c.options.FallbackDelay > 0:
 		c.scope.After(c.options.FallbackDelay, c.fallBackToReplicas)
 	default:
-		c.scope.After(relaySilenceTimeout, c.handleRelayTimeout)
+		c.scope.After(c.limitFallbackDelay(silentFallbackDelay), c.handleRelayTimeout)
 	}
 }
 
-// handleRelayTimeout calls the replicas unless a relay claims that they are the cause. Even then it leaves them a third of the caller's time.
-func (c *call) handleRelayTimeout() {
-	r, now := c.relayed, c.set.env.Now()
-	if !r.hasClaim && !slices.ContainsFunc(c.exchanges, func(e *exchange) bool { return e.isAccepted }) {
-		c.fallBackToReplicas()
-		return
-	}
-	delay := c.startedAt + backoff.Draw(c.set.env.Random, relayStallTimeout, 2*relayStallTimeout) - now
+// limitFallbackDelay returns the time until delay has passed since the call's start, or until a third of the caller's time is left.
+func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
+	elapsed := c.set.env.Now() - c.startedAt
 	if remaining, hasDeadline := c.scope.GetRemainingTime(); hasDeadline {
-		delay = min(delay, remaining-(remaining+now-c.startedAt)/3)
+		delay = min(delay, (elapsed+remaining)/3*2)
 	}
-	c.scope.After(delay, c.fallBackToReplicas)
+	return delay - elapsed
+}
+
+// handleRelayTimeout calls the replicas, unless a relay claims that they are the cause of the delay.
+func (c *call) handleRelayTimeout() {
+	if !c.relayed.hasClaim && !slices.ContainsFunc(c.exchanges, func(e *exchange) bool { return e.isAccepted }) {
+		c.fallBackToReplicas()
+	} else {
+		c.scope.After(c.limitFallbackDelay(backoff.Draw(c.set.env.Random, relayStallTimeout, 2*relayStallTimeout)), c.fallBackToReplicas)
+	}
 }
 
 func (c *call) fallBackToReplicas() {
@@ -137,11 +145,11 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 	case refusal != nil && refusal.Code.Temporary():
 		r.hasClaim = true
 	case !slices.Contains(r.failed, peer):
-		maxFailures := relayConnectionCount
-		if peer.getConnectionState() != calling.Connected { // The next relay is of another datacenter.
-			maxFailures++
+		maxFailures := len(c.set.relays.peers)
+		if peer.getConnectionState() == calling.Connected { // Further relays would exceed the connections of a host.
+			maxFailures = min(maxFailures, relayConnectionCount)
 		}
-		if r.failed = append(r.failed, peer); len(r.failed) >= min(maxFailures, len(c.set.relays.peers)) {
+		if r.failed = append(r.failed, peer); len(r.failed) >= maxFailures {
 			c.fallBackToReplicas()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/internal/host/env"
@@ -122,16 +123,21 @@ func (s *Set) SetPreference(edit func(*calling.Replica[*Peer], *schema.Member)) 
 // RankReplicas returns the replicas, most preferred first.
 func (s *Set) RankReplicas() []*Peer { return s.getCaller().RankReplicas() }
 
-func (s *Set) newCaller() *calling.Caller[*Peer] {
+func (s *Set) newCaller(silenceTimeout time.Duration) *calling.Caller[*Peer] {
 	return calling.New(calling.Config[*Peer]{
 		Scheduler: s.env.Scheduler, Random: s.env.Random, GetConnectionState: (*Peer).getConnectionState,
-		Disconnect: func(p *Peer) { p.connection.closeIfIdle(0) },
+		SilenceTimeout: silenceTimeout,
+		Disconnect: func(p *Peer) {
+			if !p.isRelay { // The dial may be that of a dead relay, so the surplus connection stays until it is idle.
+				p.connection.closeIfIdle(0)
+			}
+		},
 	}, nil, 0)
 }
 
 func (s *Set) getCaller() *calling.Caller[*Peer] {
 	if s.caller == nil {
-		s.caller = s.newCaller()
+		s.caller = s.newCaller(0)
 		s.updateReplicas()
 	}
 	return s.caller

@@ -39,8 +39,6 @@ type Call[K comparable] struct {
 	// for dialCost at over f of the call's replicas, the further attempts are minTimeout apart, as far as the budget allows.
 	// A Connecting replica may have completed its handshake, and be sending a long epoch chain.
 	AwaitsHandshake func(replica K) bool
-	// KeepsConnections subjects any call to the limit of f+1 connections, as a redundant one is.
-	KeepsConnections bool
 	// FirstRank makes the call start at a replica other than the primary.
 	FirstRank int
 
@@ -137,7 +135,7 @@ func (c *Call[K]) isFannedOut() bool { return c.IsRedundant && c.countPermanentR
 
 // isLimited reports whether the call is subject to the limit of f+1 connections.
 func (c *Call[K]) isLimited() bool {
-	return (c.IsRedundant || c.KeepsConnections || c.isUrgent() && c.MaxAttempts <= c.caller.maxFaulty+1) && c.countPermanentRefusals() == 0
+	return (c.IsRedundant || c.caller.config.SilenceTimeout > 0 || c.isUrgent() && c.MaxAttempts <= c.caller.maxFaulty+1) && c.countPermanentRefusals() == 0
 }
 
 func (c *Call[K]) countPermanentRefusals() (count int) {
@@ -221,6 +219,8 @@ func (c *Call[K]) scheduleHedge() {
 	switch {
 	case len(c.attempts) == 0 || c.isFannedOut() && len(c.attempts) <= caller.maxFaulty:
 		return
+	case c.isFannedOut() && caller.config.SilenceTimeout > 0:
+		timeout = caller.config.SilenceTimeout
 	case c.isUrgent():
 		timeout = max(c.HedgeInterval, c.startedAt+c.MinTimeout-caller.getNow())
 	case c.AwaitsHandshake != nil && c.countUnansweredDials() > caller.maxFaulty:

@@ -30,6 +30,10 @@ type Config[K comparable] struct {
 	GetConnectionState func(K) ConnectionState
 	// Disconnect is required. It closes a connection that another replaces, unless it is in use.
 	Disconnect func(K)
+	// SilenceTimeout is 0 for replicas, of which at most f fail. It is set for relays, which may all fail together, and which
+	// all refuse together during an outage. Every call then keeps to f+1 connections, except that one which has been silent
+	// for so long does not count. A redundant call that nobody has declined or served by then gets a further attempt.
+	SilenceTimeout time.Duration
 }
 
 // A ConnectionState is that of the connection to one replica.
@@ -316,7 +320,11 @@ func (c *Caller[K]) isDialUnanswered(r *replicaState[K]) bool {
 }
 
 func (c *Caller[K]) hasEnoughConnections() bool {
-	return c.countReplicas(func(r *replicaState[K]) bool { return c.isConnected(r) && !r.isFull() }) > c.maxFaulty
+	return c.countReplicas(func(r *replicaState[K]) bool { return c.isConnected(r) && !r.isFull() && !c.isUnresponsive(r) }) > c.maxFaulty
+}
+
+func (c *Caller[K]) isUnresponsive(r *replicaState[K]) bool {
+	return c.config.SilenceTimeout > 0 && r.isSilent && len(r.attempts) > 0 && c.getNow()-r.silentSince >= c.config.SilenceTimeout
 }
 
 // isClusterSaturated reports whether f+1 replicas are connected or saturated, and one is saturated. A correct
