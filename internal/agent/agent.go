@@ -41,6 +41,7 @@ type agent struct {
 	instances       *instanceRegistry
 	workloads       workloadapi.Index
 	acmeBindings    acmeBindings
+	claims          claimSet
 	directories     directoryClaims
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
@@ -55,7 +56,7 @@ type agent struct {
 	// resolverStarted is closed when resolver is set.
 	resolverStarted chan struct{}
 	// reloadProblem is why the latest configuration was refused.
-	reloadProblem, socketProblem, stateProblem resourceProblem
+	reloadProblem, socketProblem, apiSocketProblem, stateProblem resourceProblem
 }
 
 // A component runs until ctx is done and then returns nil. An error stops the agent.
@@ -117,13 +118,13 @@ func (a *agent) closeDeliveries() {
 
 // startComponents starts the instances, and then runs in group every component that uses them.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
-	if err := a.applyServices(ctx, a.host.Services); err != nil {
+	if err := a.applyConfiguration(ctx, a.host); err != nil {
 		return err
 	}
 	a.client.MarkInstancesComplete()
 	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
 	components := []component{
-		a.serveStatus, a.serveWorkloadAPI, a.serveACME, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
+		a.serveStatus, a.serveWorkloadAPI, a.serveClaims, a.serveACME, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
 	}
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })

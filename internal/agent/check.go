@@ -8,10 +8,10 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 )
 
-// CheckServices returns an error for each setting of host.Services that an agent with the caller's
+// CheckServices returns an error for each setting of host.Services and host.Claims that an agent with the caller's
 // user could not apply on this machine. It changes nothing.
 func CheckServices(host *config.Host) error {
-	return errors.Join(checkEachService(host.Services), errors.Join(checkNewDirectories(host.Services, nil)...))
+	return errors.Join(checkEachService(host.Services), checkClaimRules(host.Claims), errors.Join(checkNewDirectories(host.Services, nil)...))
 }
 
 func checkEachService(services []config.Service) error {

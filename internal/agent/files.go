@@ -58,6 +58,11 @@ func (c *directoryClaims) newFileStore(name schema.InstanceName, settings *confi
 	return &fileStore{name: name, settings: settings, claims: c, syncDirectory: (*os.File).Sync}
 }
 
+// NewFileWriter returns a function that replaces the files in directory in one step, as the agent does for an instance.
+func NewFileWriter(name schema.InstanceName, directory string) func(files map[string][]byte) error {
+	return new(directoryClaims).newFileStore(name, &config.Files{Directory: directory}).write
+}
+
 // write makes files, keyed by name, the current generation. A crash leaves either generation whole.
 func (s *fileStore) write(files map[string][]byte) error {
 	directory, err := s.openDirectory(createDirectory)

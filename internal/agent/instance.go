@@ -137,7 +137,7 @@ func (i *instance) start(ctx context.Context, predecessor *instance) {
 		Aliases:           service.Aliases,
 		Lifetime:          service.Lifetime.Duration,
 		OnIssue:           i.acceptCredential,
-		DiscardCredential: !i.isACMEServer() && !usesTLS(service.Health),
+		DiscardCredential: i.source != claimSource && !i.isACMEServer() && !usesTLS(service.Health),
 	}
 	if service.Health == nil {
 		settings.Address = service.Address
@@ -229,9 +229,9 @@ func (i *instance) acceptCredential(credential *renewal.Credential) {
 	}
 }
 
-// releaseCredential drops credential from memory, unless the Workload API serves it.
+// releaseCredential drops credential from memory, unless the Workload API or a claim serves it.
 func (i *instance) releaseCredential(credential *renewal.Credential) {
-	if i.service.Workload != nil {
+	if i.service.Workload != nil || i.source == claimSource {
 		return
 	}
 	i.updateSnapshot(func(current *snapshot) {

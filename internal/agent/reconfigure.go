@@ -55,7 +55,7 @@ func (a *agent) reloadConfiguration(ctx context.Context) error {
 	if err := a.checkReloadable(*host); err != nil {
 		return err
 	}
-	if err := a.applyServices(ctx, host.Services); err != nil {
+	if err := a.applyConfiguration(ctx, host); err != nil {
 		return err
 	}
 	a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, a.logger)
@@ -63,6 +63,15 @@ func (a *agent) reloadConfiguration(ctx context.Context) error {
 		a.configSource.OnAccept(host)
 	}
 	return nil
+}
+
+// applyConfiguration applies the settings that can be reloaded, apart from serve_stale_until.
+func (a *agent) applyConfiguration(ctx context.Context, host *config.Host) error {
+	if len(host.Claims) > 0 { // The first claim must not wait for the CRL.
+		a.instances.markHasInstances()
+	}
+	a.claims.setRules(host.Claims, a.logger)
+	return a.applyServices(ctx, host.Services)
 }
 
 // applyServices makes services the instances of configurationSource.
@@ -97,10 +106,13 @@ func (a *agent) restoreCredentials(ctx context.Context) error {
 
 // checkReloadable returns an error unless the agent can apply host without a restart.
 func (a *agent) checkReloadable(host config.Host) error {
+	if err := checkClaimRules(host.Claims); err != nil {
+		return err
+	}
 	services := host.Services
-	host.Services, host.Agent.ServeStaleUntil = a.host.Services, a.host.Agent.ServeStaleUntil
+	host.Services, host.Claims, host.Agent.ServeStaleUntil = a.host.Services, a.host.Claims, a.host.Agent.ServeStaleUntil
 	if !reflect.DeepEqual(&host, a.host) {
-		return errors.New("a key outside [[service]] has changed, which needs a restart")
+		return errors.New("a key outside [[service]] and [[claim]] has changed, which needs a restart")
 	}
 	host.Services = services
 	return CheckChangedServices(host, a.listConfiguredServices())

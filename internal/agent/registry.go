@@ -25,10 +25,13 @@ const maxConcurrentStarts = 32
 // stopTimeout bounds how long an update waits for the writes of the instances that it stops.
 const stopTimeout = 2 * time.Second
 
-// A sourceID identifies what supplies instances to the registry. The instances of a lower ID come first.
+// A sourceID identifies what supplies instances to the registry. The instances of a lower ID come first, and replace those of a higher one.
 type sourceID uint8
 
-const configurationSource sourceID = iota
+const (
+	configurationSource sourceID = iota
+	claimSource
+)
 
 // An instanceRegistry holds the instances of all sources. An update costs time in proportion to the instances
 // that it names, and does not touch the others. See journal/instance-registry.md.
@@ -100,11 +103,11 @@ func (u *registryUpdate) Upsert(service config.Service, index uint32) {
 	u.upserts = append(u.upserts, upsert{&service, index, loadListenerSettings(&service)})
 }
 
-// Remove stops and releases the instance, if it exists. Its files stay.
+// Remove stops and releases the instance, if the source has it. Its files stay.
 func (u *registryUpdate) Remove(name schema.InstanceName) { u.removals = append(u.removals, name) }
 
 // Commit returns once the changed instances have started. They run until ctx is done. It fails, and
-// changes nothing, only if another source has one of the instances. Updates may commit concurrently.
+// changes nothing, only if a source with a lower ID has one of its upserts. Updates may commit concurrently.
 func (u *registryUpdate) Commit(ctx context.Context) error {
 	r := u.registry
 	r.mutex.Lock()
@@ -120,13 +123,9 @@ func (u *registryUpdate) Commit(ctx context.Context) error {
 
 // checkSource is called with the mutex of the registry.
 func (u *registryUpdate) checkSource() error {
-	names := slices.Clone(u.removals)
 	for _, upsert := range u.upserts {
-		names = append(names, upsert.service.InstanceName())
-	}
-	for _, name := range names {
-		if existing := u.registry.instances[name]; existing != nil && existing.source != u.source {
-			return fmt.Errorf("instance %s belongs to another source", name)
+		if existing := u.registry.instances[upsert.service.InstanceName()]; existing != nil && existing.source < u.source {
+			return fmt.Errorf("instance %s is in the agent's configuration", upsert.service.InstanceName())
 		}
 	}
 	return nil
@@ -137,14 +136,14 @@ func (u *registryUpdate) checkSource() error {
 func (u *registryUpdate) replaceInstances() (changes []instanceChange, updated []*instance) {
 	r := u.registry
 	for _, name := range u.removals {
-		if previous := r.instances[name]; previous != nil {
+		if previous := r.instances[name]; previous != nil && previous.source == u.source {
 			changes = append(changes, instanceChange{name: name, previous: previous})
 		}
 	}
 	for _, upsert := range u.upserts {
 		name := upsert.service.InstanceName()
 		switch previous := r.instances[name]; {
-		case previous == nil || !reflect.DeepEqual(previous.service, upsert.service):
+		case previous == nil || previous.source != u.source || !reflect.DeepEqual(previous.service, upsert.service):
 			changes = append(changes, instanceChange{name, previous, newInstance(r.agent, u.source, upsert)})
 		case previous.index != upsert.index || !reflect.DeepEqual(previous.listeners.Load(), upsert.listeners):
 			previous.index = upsert.index

@@ -16,7 +16,7 @@ import (
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
-const otherSource = configurationSource + 1
+const otherSource = claimSource + 1
 
 func upsertService(ctx context.Context, a *agent, source sourceID, service config.Service) error {
 	update := a.instances.newUpdate(source)
@@ -76,15 +76,20 @@ func TestInstanceBelongsToOneSource(t *testing.T) {
 	t.Parallel()
 	configured, other := makeFileService("configured", t.TempDir()), makeFileService("other", t.TempDir())
 	a, applyReload, getStatus := startReadyAgent(t, configured)
-	expectError(t, upsertService(t.Context(), a, otherSource, configured), "another source")
-	expectError(t, removeService(t.Context(), a, otherSource, configured), "another source")
+	expectError(t, upsertService(t.Context(), a, otherSource, configured), "is in the agent's configuration")
+	testutil.RequireNoError(t, removeService(t.Context(), a, otherSource, configured))
 	testutil.RequireNoError(t, upsertService(t.Context(), a, otherSource, other))
-	applyReload(other)
-	waitForProblem(t, getStatus, "refused: instance web/other belongs to another source")
 	applyReload(configured)
 	waitForProblem(t, getStatus, "")
 	if instances := getStatus().Instances; len(instances) != 2 || instances[1].InstanceName != other.InstanceName() {
 		t.Errorf("the instances are %v, expected that of the configuration and then that of the other source", instances)
+	}
+	applyReload(configured, other)
+	waitUntil(t, "the configuration has taken the instance", func() bool { return len(a.listConfiguredServices()) == 2 })
+	testutil.RequireNoError(t, removeService(t.Context(), a, otherSource, other))
+	waitForProblem(t, getStatus, "")
+	if count := len(getStatus().Instances); count != 2 {
+		t.Errorf("there are %d instances, expected both of the configuration", count)
 	}
 }
 

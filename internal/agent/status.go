@@ -70,6 +70,7 @@ func (a *agent) getStatus(instances []*instance) Status {
 	}
 	addProblem("the new configuration was refused", &a.reloadProblem)
 	addProblem("the Workload API has no socket", &a.socketProblem)
+	addProblem("septet run has no socket", &a.apiSocketProblem)
 	addProblem("the state directory cannot be restored", &a.stateProblem)
 	if head := a.client.Head(); head != nil {
 		status.LogSize = head.Size
@@ -82,7 +83,7 @@ func (a *agent) getStatus(instances []*instance) Status {
 		instanceStatus := instance.getStatus(time.Now())
 		status.Instances = append(status.Instances, instanceStatus)
 		for _, problem := range instanceStatus.Problems {
-			if len(status.Problems) < maxListedProblems {
+			if len(status.Problems) < maxListedProblems && instance.source != claimSource { // No caller can make the agent unready.
 				status.Problems = append(status.Problems, instanceStatus.String()+": "+problem)
 			}
 		}

@@ -6,27 +6,34 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/config"
 )
 
 // serveWorkloadAPI gives each instance's credentials to the processes that its settings select.
-// It creates the socket and its directory again whenever they have been removed.
 func (a *agent) serveWorkloadAPI(ctx context.Context) error {
-	path := a.host.Agent.WorkloadSocket
-	if path == "" {
+	if a.host.Agent.WorkloadSocket == "" {
 		return nil
 	}
-	server := workloadapi.NewServer(&a.workloads, path, func() (*os.Root, error) {
-		return (&pathResolver{onAbsent: createDirectory}).openDirectory(filepath.Dir(path))
+	server := workloadapi.NewServer(&a.workloads)
+	defer server.Stop()
+	return a.maintainSocket(ctx, "agent.workload_socket", &a.socketProblem, unixsocket.Config{
+		Path: a.host.Agent.WorkloadSocket, IsKnown: a.workloads.HasInstance, MaxConnectionsPerUser: workloadapi.MaxConnectionsPerUser, Serve: server.Serve,
 	})
+}
+
+// maintainSocket creates the socket of the setting key, and that and its directory again whenever they have been removed, until ctx is done.
+func (a *agent) maintainSocket(ctx context.Context, key string, problem *resourceProblem, config unixsocket.Config) error {
+	config.OpenDirectory = func() (*os.Root, error) {
+		return (&pathResolver{onAbsent: createDirectory}).openDirectory(filepath.Dir(config.Path))
+	}
+	server := unixsocket.NewServer(config)
 	defer server.Close()
 	if err := server.EnsureSocket(); err != nil {
-		return fmt.Errorf("agent.workload_socket: %w", err)
+		return fmt.Errorf("%s: %w", key, err)
 	}
-	repeatUntilDone(ctx, resourceCheckInterval, func() {
-		a.reportProblem(&a.socketProblem, "cannot restore the socket of the Workload API", server.EnsureSocket())
-	})
+	repeatUntilDone(ctx, resourceCheckInterval, func() { a.reportProblem(problem, "cannot restore "+key, server.EnsureSocket()) })
 	return nil
 }
 

@@ -41,7 +41,7 @@ func TestEveryCommandIsDocumentedWithValidExamples(t *testing.T) {
 			t.Errorf("%s has no example", path)
 		}
 		for word := range strings.FieldsSeq(command.Example) {
-			if name, isFlag := strings.CutPrefix(word, "--"); isFlag && command.Flag(name) == nil {
+			if name, isFlag := strings.CutPrefix(word, "--"); isFlag && name != "" && command.Flag(name) == nil {
 				t.Errorf("the example of %s uses the unknown flag %s", path, word)
 			}
 		}

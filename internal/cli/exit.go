@@ -36,6 +36,11 @@ type exitError struct {
 func (e *exitError) Error() string { return e.err.Error() }
 func (e *exitError) Unwrap() error { return e.err }
 
+// An exitStatus is the exit code of another program, which has printed its own errors.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
+
 // invalidInput marks err, which may be nil, as caused by an argument or an input file.
 func invalidInput(err error) error {
 	if err == nil {

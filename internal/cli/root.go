@@ -53,6 +53,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if err == nil {
 		return 0
 	}
+	if status, isStatus := errors.AsType[exitStatus](err); isStatus {
+		return int(status)
+	}
 	fmt.Fprintln(stderr, "septet:", redact.MaskURLs(err.Error()))
 	if !started && output.err == nil {
 		fmt.Fprintf(stderr, "Run `%s --help` for usage.\n", command.CommandPath())
@@ -74,7 +77,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().String("config", "", "host configuration `file` (default: $"+config.HostEnvironmentVariable+", then "+defaultHostConfigPath+")")
 	root.SetUsageTemplate(root.UsageTemplate() + "\n" + exitCodeHelp)
-	addCommandSection(root, "Run:", newDevCommand(), newReplicaCommand(), newAgentCommand(), newRelayCommand())
+	addCommandSection(root, "Run:", newDevCommand(), newReplicaCommand(), newAgentCommand(), newRelayCommand(), newRunCommand())
 	addCommandSection(root, "Certificates and names:", newCertCommand(), newNameCommand(), newCRLCommand())
 	addCommandSection(root, "Inspect:", newStatusCommand(), newDoctorCommand(), newLogCommand(), newAuditCommand(), newEvidenceCommand())
 	addCommandSection(root, "Hosts and grants:", newGroupCommand(), newTokenCommand(), newHostCommand(), newInstanceCommand(),

@@ -45,11 +45,12 @@ type Host struct {
 	HostKeyFile string `toml:"host_key,omitempty"`
 	Datacenter  string `toml:"datacenter,omitempty"`
 	// StateDirectory holds the verified epoch chain and the latest head.
-	StateDirectory  string    `toml:"state_directory"`
-	AdminKeyFiles   []string  `toml:"admin_keys,omitempty"`
-	OperatorKeyFile string    `toml:"operator_key,omitempty"`
-	Agent           Agent     `toml:"agent"`
-	Services        []Service `toml:"service,omitempty"`
+	StateDirectory  string      `toml:"state_directory"`
+	AdminKeyFiles   []string    `toml:"admin_keys,omitempty"`
+	OperatorKeyFile string      `toml:"operator_key,omitempty"`
+	Agent           Agent       `toml:"agent"`
+	Services        []Service   `toml:"service,omitempty"`
+	Claims          []ClaimRule `toml:"claim,omitempty"`
 }
 
 // Agent holds the agent's listeners. An empty address disables a listener.
@@ -68,6 +69,8 @@ type Agent struct {
 	MirrorNames bool `toml:"mirror_names,omitempty"`
 	// WorkloadSocket is the path of the Unix socket that serves the SPIFFE Workload API.
 	WorkloadSocket string `toml:"workload_socket,omitempty"`
+	// APISocket is the path of the Unix socket on which local processes claim instances.
+	APISocket string `toml:"api_socket,omitempty"`
 	// ACMEListen serves ACME, over plain HTTP on loopback unless ACMECertificate is set.
 	ACMEListen string `toml:"acme_listen,omitempty"`
 	// ACMECertificate is the SERVICE/INSTANCE, one of Host.Services, whose certificate ACMEListen presents.
@@ -168,6 +171,7 @@ func LoadHost(path string) (*Host, error) {
 	}
 	newServiceChecker(&host.Agent).checkServices(file, host.Services)
 	host.checkWorkloadServers(file)
+	host.checkClaimRules(file)
 	if err := file.joinErrors(); err != nil {
 		return nil, err
 	}
@@ -192,7 +196,7 @@ func (h *Host) ListSigningKeyPaths() []*string {
 }
 
 func (h *Host) listPaths() []*string {
-	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory, &h.Agent.WorkloadSocket, &h.Agent.ServiceDirectory)
+	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory, &h.Agent.WorkloadSocket, &h.Agent.APISocket, &h.Agent.ServiceDirectory)
 	return append(paths, listServicePaths(h.Services)...)
 }
 

@@ -43,12 +43,18 @@ func (a *ACME) LoadKey() ([]byte, error) {
 	return key, nil
 }
 
+// CheckSocketPath returns an error if path is too long for a Unix socket.
+func CheckSocketPath(path string) error {
+	if len(path) > maxSocketPathLength {
+		return fmt.Errorf("socket path %s has %d bytes, expected at most %d", path, len(path), maxSocketPathLength)
+	}
+	return nil
+}
+
 // checkWorkloadServers checks the settings of the Workload API and of the ACME server.
 func (h *Host) checkWorkloadServers(file *document) {
 	agent := &h.Agent
-	if len(agent.WorkloadSocket) > maxSocketPathLength {
-		file.recordError("agent.workload_socket", fmt.Errorf("socket path %s has %d bytes, expected at most %d", agent.WorkloadSocket, len(agent.WorkloadSocket), maxSocketPathLength))
-	}
+	file.recordError("agent.workload_socket", CheckSocketPath(agent.WorkloadSocket))
 	agent.ACMECertificate = NormalizeName(agent.ACMECertificate)
 	if agent.ACMECertificate != "" {
 		file.require("agent.acme_listen", agent.ACMEListen != "")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -62,27 +63,28 @@ func (x *Index) notifyStreams(key selector) {
 	}
 }
 
-func (c *caller) listSelectors() []selector {
-	return []selector{{c.userID, c.groupID}, {c.userID, AnyID}, {AnyID, c.groupID}, {AnyID, AnyID}}
+func listSelectors(c unixsocket.Caller) []selector {
+	return []selector{{c.UserID, c.GroupID}, {c.UserID, AnyID}, {AnyID, c.GroupID}, {AnyID, AnyID}}
 }
 
-func (x *Index) hasInstance(c *caller) bool {
+// HasInstance reports whether an instance selects c.
+func (x *Index) HasInstance(c unixsocket.Caller) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return slices.ContainsFunc(c.listSelectors(), func(key selector) bool { return x.instances[key] != nil })
+	return slices.ContainsFunc(listSelectors(c), func(key selector) bool { return x.instances[key] != nil })
 }
 
 // watchInstances returns, in order, the instances as which c may act. If there are any, one of changes is closed when they differ.
-func (x *Index) watchInstances(c *caller) (instances []Instance, changes []<-chan struct{}) {
+func (x *Index) watchInstances(c unixsocket.Caller) (instances []Instance, changes []<-chan struct{}) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for _, key := range c.listSelectors() {
+	for _, key := range listSelectors(c) {
 		instances = slices.AppendSeq(instances, maps.Values(x.instances[key]))
 	}
 	if len(instances) == 0 {
 		return nil, nil
 	}
-	for _, key := range c.listSelectors() {
+	for _, key := range listSelectors(c) {
 		if x.changed[key] == nil {
 			x.changed[key] = make(chan struct{})
 		}

@@ -18,9 +18,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/schema"
@@ -31,6 +33,8 @@ const (
 	// securityHeader must be "true", which a request that a workload merely forwards would lack.
 	securityHeader = "workload.spiffe.io"
 
+	// MaxConnectionsPerUser is for the socket of the server.
+	MaxConnectionsPerUser   = 256
 	maxStreamsPerConnection = 32
 	maxRequestSize          = 4 << 10
 	maxHeaderSize           = 16 << 10
@@ -80,6 +84,14 @@ type service struct {
 	index *Index
 }
 
+// NewServer returns a server of the instances in index, for connections whose remote address is a unixsocket.Caller.
+func NewServer(index *Index) *grpc.Server {
+	server := grpc.NewServer(grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.MaxRecvMsgSize(maxRequestSize),
+		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout))
+	workload.RegisterSpiffeWorkloadAPIServer(server, service{index: index})
+	return server
+}
+
 func (s service) FetchX509SVID(_ *workload.X509SVIDRequest, stream grpc.ServerStreamingServer[workload.X509SVIDResponse]) error {
 	return streamResponses(stream, s.index, buildSVIDResponse)
 }
@@ -94,7 +106,8 @@ func streamResponses[T proto.Message](stream grpc.ServerStream, index *Index, bu
 	if !slices.Equal(metadata.ValueFromIncomingContext(ctx, securityHeader), []string{"true"}) {
 		return status.Errorf(codes.InvalidArgument, "the request lacks the metadata %s: true", securityHeader)
 	}
-	caller := getCaller(ctx)
+	remote, _ := peer.FromContext(ctx)
+	caller, _ := remote.Addr.(unixsocket.Caller)
 	var sent T
 	for ctx.Err() == nil {
 		instances, changes := index.watchInstances(caller)

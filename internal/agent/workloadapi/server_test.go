@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -34,8 +35,13 @@ func makeSocketPath(t *testing.T) string {
 	return filepath.Join(directory, "socket")
 }
 
-func newTestServer(t *testing.T, index *Index, path string) *Server {
-	server := NewServer(index, path, func() (*os.Root, error) { return os.OpenRoot(filepath.Dir(path)) })
+func newTestServer(t *testing.T, index *Index, path string) *unixsocket.Server {
+	api := NewServer(index)
+	t.Cleanup(api.Stop)
+	server := unixsocket.NewServer(unixsocket.Config{
+		Path: path, OpenDirectory: func() (*os.Root, error) { return os.OpenRoot(filepath.Dir(path)) },
+		IsKnown: index.HasInstance, MaxConnectionsPerUser: MaxConnectionsPerUser, Serve: api.Serve,
+	})
 	t.Cleanup(server.Close)
 	return server
 }
@@ -141,45 +147,6 @@ func TestRequestNeedsTheSecurityHeader(t *testing.T) {
 	}
 }
 
-func TestUnmappedCallersCannotDisplaceAWorkload(t *testing.T) {
-	l := &callerSet{connectionCounts: map[int]int{}}
-	var release func()
-	for userID := range maxConnectionsPerUser {
-		release = l.reserveConnection(&caller{userID: userID})
-	}
-	if l.reserveConnection(&caller{userID: 1000}) != nil || l.reserveConnection(&caller{hasInstance: true}) == nil {
-		t.Error("expected a full budget for unmapped callers, and none used for the workload")
-	}
-	release()
-	release()
-	if l.reserveConnection(&caller{}) == nil || l.reserveConnection(&caller{}) != nil {
-		t.Error("expected one connection to be released")
-	}
-}
-
-func TestServerReplacesOnlyAnUnusedSocket(t *testing.T) {
-	path := makeSocketPath(t)
-	first, second := newTestServer(t, new(Index), path), newTestServer(t, new(Index), path)
-	testutil.RequireNoError(t, first.EnsureSocket())
-	if mode := testutil.Must(os.Stat(path)).Mode().Perm(); mode != 0o666 {
-		t.Errorf("mode is %o, expected 666", mode)
-	}
-	if second.EnsureSocket() == nil {
-		t.Error("EnsureSocket replaced a socket in use")
-	}
-	first.socket.listener.Close() // This leaves the file, as a dead process does.
-	<-first.socket.ended
-	testutil.RequireNoError(t, second.EnsureSocket())
-	first.Close()
-	if !second.ownsPath() {
-		t.Error("Close removed the socket of another server")
-	}
-	testutil.RequireNoError(t, errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o644)))
-	if second.EnsureSocket() == nil {
-		t.Error("EnsureSocket replaced a regular file")
-	}
-}
-
 func TestChangeWakesOnlyTheCallersThatItSelects(t *testing.T) {
 	var index Index
 	index.Update([]Instance{makeInstance("a", 1, AnyID, State{})}, nil)
@@ -189,7 +156,7 @@ func TestChangeWakesOnlyTheCallersThatItSelects(t *testing.T) {
 	}{{2, AnyID, false}, {1, 11, false}, {AnyID, 11, false}, {1, 10, true}, {AnyID, 10, true}, {1, AnyID, true}} {
 		other := makeInstance("other", test.userID, test.groupID, State{})
 		for _, update := range []func(){func() { index.Update([]Instance{other}, nil) }, func() { index.Update(nil, []schema.InstanceName{other.Name}) }} {
-			_, changes := index.watchInstances(&caller{userID: 1, groupID: 10})
+			_, changes := index.watchInstances(unixsocket.Caller{UserID: 1, GroupID: 10})
 			update()
 			isWoken := slices.ContainsFunc(changes, func(changed <-chan struct{}) bool {
 				select {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/program"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/config/clientconfig"
 	"github.com/lomafreight/septet/schema"
@@ -260,7 +261,7 @@ func (c *Cluster) Close() error {
 // Command returns a septet command that runs in the cluster's Environment.
 func (c *Cluster) Command(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, c.Executable, arguments...)
-	command.Env, command.SysProcAttr = append(os.Environ(), c.Environment()...), newChildAttributes()
+	command.Env, command.SysProcAttr = append(os.Environ(), c.Environment()...), program.NewChildAttributes()
 	return command
 }
 

@@ -198,6 +198,9 @@ func (c *Cluster) writeHostConfig() error {
 		Name: ExampleInstance.Service, Instance: ExampleInstance.Instance, Address: c.Address(ExamplePortOffset),
 		Files: &config.Files{Directory: "../" + ExampleInstance.Service},
 	}}
+	// The directory's own path may be too long for a socket.
+	host.Agent.APISocket = fmt.Sprintf("/tmp/septet-dev-%.16s.sock", host.GenesisHash.String())
+	host.Claims = []config.ClaimRule{{User: strconv.Itoa(os.Geteuid()), Services: []string{"*"}}}
 	encoded, err := host.Encode()
 	if err != nil {
 		return err

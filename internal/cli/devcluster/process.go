@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/lomafreight/septet/internal/base/program"
 )
 
 // stopTimeout is how long Stop waits between SIGTERM and SIGKILL.
@@ -32,7 +34,7 @@ func StartProcess(logPath, executable string, arguments ...string) (*Process, er
 	}
 	defer logFile.Close()
 	command := exec.Command(executable, arguments...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newChildAttributes()
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, program.NewChildAttributes()
 	if err := command.Start(); err != nil {
 		return nil, err
 	}

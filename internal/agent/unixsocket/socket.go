@@ -1,4 +1,7 @@
-package workloadapi
+// Package unixsocket keeps a Unix socket at one path, and identifies its callers by the credentials that the kernel reports.
+//
+// Invariant: each user's connections are bounded, and so are those of all unknown callers together.
+package unixsocket
 
 import (
 	"errors"
@@ -8,17 +11,24 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-
-	"github.com/spiffe/go-spiffe/v2/proto/spiffe/workload"
-	"google.golang.org/grpc"
 )
 
-// A Server serves the instances of an Index on the socket at one path. Its methods must not be called concurrently.
+// Config configures a Server.
+type Config struct {
+	Path string
+	// OpenDirectory opens, and if necessary creates, the directory of Path.
+	OpenDirectory func() (*os.Root, error)
+	// A caller that IsKnown when it connects has the MaxConnectionsPerUser of its user ID.
+	IsKnown               func(Caller) bool
+	MaxConnectionsPerUser int
+	// Serve returns when the listener is closed. The remote address of each connection is a Caller.
+	Serve func(net.Listener) error
+}
+
+// A Server passes the socket at one path to Config.Serve. Its methods must not be called concurrently.
 type Server struct {
-	path          string
-	openDirectory func() (*os.Root, error)
-	grpcServer    *grpc.Server
-	callers       *callerSet
+	Config
+	connections *connectionCounter
 	// socket is nil until EnsureSocket succeeds.
 	socket *socket
 }
@@ -31,12 +41,9 @@ type socket struct {
 	ended chan struct{}
 }
 
-// NewServer returns a Server without a socket. OpenDirectory opens, and if necessary creates, the directory of path.
-func NewServer(index *Index, path string, openDirectory func() (*os.Root, error)) *Server {
-	grpcServer := grpc.NewServer(grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.MaxRecvMsgSize(maxRequestSize),
-		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout))
-	workload.RegisterSpiffeWorkloadAPIServer(grpcServer, service{index: index})
-	return &Server{path: path, openDirectory: openDirectory, grpcServer: grpcServer, callers: &callerSet{index: index, connectionCounts: map[int]int{}}}
+// NewServer returns a Server without a socket.
+func NewServer(config Config) *Server {
+	return &Server{Config: config, connections: &connectionCounter{isKnown: config.IsKnown, limitPerUser: config.MaxConnectionsPerUser, counts: map[int]int{}}}
 }
 
 // EnsureSocket creates the socket, open to every user, unless the path leads to the one that s serves. It replaces
@@ -55,7 +62,7 @@ func (s *Server) EnsureSocket() error {
 	s.socket = created
 	go func() {
 		defer close(created.ended)
-		_ = s.grpcServer.Serve(&callerListener{created.listener, s.callers}) // The next call replaces a listener that has failed.
+		_ = s.Serve(&callerListener{created.listener, s.connections}) // The next call replaces a listener that has failed.
 	}()
 	return nil
 }
@@ -69,38 +76,38 @@ func (s *Server) ownsPath() bool {
 	case <-s.socket.ended:
 		return false
 	default:
-		info, err := os.Lstat(s.path)
+		info, err := os.Lstat(s.Path)
 		return err == nil && os.SameFile(info, s.socket.info)
 	}
 }
 
 // createSocket changes files only through the directory's os.Root, since a workload may be able to replace the socket with a link.
 func (s *Server) createSocket() (*socket, error) {
-	directory, err := s.openDirectory()
+	directory, err := s.OpenDirectory()
 	if err != nil {
 		return nil, err
 	}
 	defer directory.Close()
-	name := filepath.Base(s.path)
+	name := filepath.Base(s.Path)
 	if info, err := directory.Lstat(name); err == nil {
 		if info.Mode().Type() != fs.ModeSocket {
-			return nil, fmt.Errorf("%s exists and is not a socket", s.path)
+			return nil, fmt.Errorf("%s exists and is not a socket", s.Path)
 		}
-		if connection, err := net.Dial("unix", s.path); err == nil {
+		if connection, err := net.Dial("unix", s.Path); err == nil {
 			connection.Close()
-			return nil, fmt.Errorf("another process is listening on %s", s.path)
+			return nil, fmt.Errorf("another process is listening on %s", s.Path)
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
 			_ = directory.Remove(name) // If the file stays, the listen reports that.
 		}
 	}
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: s.path, Net: "unix"})
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: s.Path, Net: "unix"})
 	if err != nil {
 		return nil, err
 	}
 	listener.SetUnlinkOnClose(false) // The path may belong to a successor by then.
 	info, err := directory.Lstat(name)
 	if err == nil && info.Mode().Type() != fs.ModeSocket {
-		err = fmt.Errorf("%s was replaced while it was created", s.path)
+		err = fmt.Errorf("%s was replaced while it was created", s.Path)
 	}
 	if err == nil {
 		err = directory.Chmod(name, 0o666)
@@ -111,13 +118,13 @@ func (s *Server) createSocket() (*socket, error) {
 	return &socket{listener, info, make(chan struct{})}, nil
 }
 
-// Close ends every stream and removes the socket.
+// Close removes the socket. Open connections continue.
 func (s *Server) Close() {
 	if s.ownsPath() {
-		os.Remove(s.path)
+		os.Remove(s.Path)
 	}
-	s.grpcServer.Stop()
 	if s.socket != nil {
+		s.socket.listener.Close()
 		<-s.socket.ended
 	}
 }

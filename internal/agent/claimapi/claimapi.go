@@ -1,0 +1,61 @@
+// Package claimapi defines the HTTP API on which a local process claims an instance from the agent, and is its client.
+// docs/run.md documents it.
+//
+// Invariant: a claim lasts exactly as long as the connection of its request.
+package claimapi
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// ClaimsPath takes a Request, and answers with one Update per line.
+	ClaimsPath = "/v1/claims"
+	// WorkloadAPIPath upgrades a connection to WorkloadAPIProtocol, for one instance that the caller's user has claimed.
+	WorkloadAPIPath = ClaimsPath + "/{service}/{instance}/workload-api"
+	// WorkloadAPIProtocol is the value of the header Upgrade.
+	WorkloadAPIProtocol = "spiffe-workload-api"
+)
+
+// A Request names an instance. Only Service and Instance are required.
+type Request struct {
+	Service         string `json:"service"`
+	Instance        string `json:"instance"`
+	Address         string `json:"address,omitempty"`
+	KeyType         string `json:"key_type,omitempty"`
+	LifetimeSeconds uint32 `json:"lifetime_seconds,omitempty"`
+	// OmitCRL is that of config.Workload.
+	OmitCRL bool `json:"omit_crl,omitempty"`
+}
+
+// An Update has either the files that have changed, by name, or the error that ends the claim.
+type Update struct {
+	Files map[string]string `json:"files,omitempty"`
+	Error string            `json:"error,omitempty"`
+}
+
+// Normalize gives r its canonical spelling, and returns its settings unless they are invalid.
+func (r *Request) Normalize() (config.Service, error) {
+	var addressErr, keyTypeErr error
+	r.Service, r.Instance = config.NormalizeName(r.Service), config.NormalizeName(r.Instance)
+	if r.Address != "" {
+		r.Address, addressErr = config.NormalizeServiceAddress(r.Address)
+	}
+	r.KeyType, keyTypeErr = config.NormalizeKeyType(r.KeyType)
+	service := config.Service{Name: r.Service, Instance: r.Instance, Address: r.Address, KeyType: r.KeyType}
+	service.Lifetime.Duration = time.Duration(r.LifetimeSeconds) * time.Second
+	return service, errors.Join(service.InstanceName().Validate(), addressErr, keyTypeErr, schema.ValidateLifetime("lifetime", service.Lifetime.Duration))
+}
+
+// A StatusError is the agent's answer to a request that it has not served. Its body is an Update with that error.
+type StatusError struct {
+	Status  int
+	Message string
+}
+
+func (e *StatusError) Error() string { return cmp.Or(e.Message, "the agent has given no reason") }

@@ -1,0 +1,254 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lomafreight/septet/internal/agent/claimapi"
+	"github.com/lomafreight/septet/internal/agent/credentials"
+	"github.com/lomafreight/septet/internal/agent/unixsocket"
+	"github.com/lomafreight/septet/internal/agent/workloadapi"
+	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// maxAPIConnectionsPerUser covers the claims of a user, and their connections to the Workload API.
+	maxAPIConnectionsPerUser = 4096
+	maxClaimRequestSize      = 4 << 10
+	claimRequestTimeout      = 10 * time.Second
+)
+
+type callerKey struct{}
+
+// A claimServer serves package claimapi until lifetime, which is that of the agent, is done.
+type claimServer struct {
+	*agent
+	lifetime context.Context
+}
+
+// serveClaims is the component that gives instances to the processes that the [[claim]] rules allow.
+func (a *agent) serveClaims(ctx context.Context) error {
+	if a.host.Agent.APISocket == "" {
+		return nil
+	}
+	s, routes := &claimServer{a, ctx}, http.NewServeMux()
+	routes.HandleFunc("POST "+claimapi.ClaimsPath, s.handleClaim)
+	routes.HandleFunc("POST "+claimapi.WorkloadAPIPath, s.handleWorkloadAPI)
+	server := &http.Server{
+		Handler: routes, ReadTimeout: claimRequestTimeout, MaxHeaderBytes: maxClaimRequestSize, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, callerKey{}, connection.RemoteAddr())
+		},
+	}
+	defer server.Close()
+	return a.maintainSocket(ctx, "agent.api_socket", &a.apiSocketProblem, unixsocket.Config{
+		Path: a.host.Agent.APISocket, IsKnown: a.claims.hasRule, MaxConnectionsPerUser: maxAPIConnectionsPerUser, Serve: server.Serve,
+	})
+}
+
+func getCaller(request *http.Request) unixsocket.Caller {
+	caller, _ := request.Context().Value(callerKey{}).(unixsocket.Caller)
+	return caller
+}
+
+// An updateWriter sends the updates of one response.
+type updateWriter struct {
+	response http.ResponseWriter
+	// sentFiles is nil until the status has been sent.
+	sentFiles map[string][]byte
+}
+
+func (w *updateWriter) sendUpdate(status int, update claimapi.Update) error {
+	if w.sentFiles == nil {
+		w.response.Header().Set("Content-Type", "application/x-ndjson")
+		w.response.WriteHeader(status)
+	}
+	return errors.Join(json.NewEncoder(w.response).Encode(update), http.NewResponseController(w.response).Flush())
+}
+
+func (w *updateWriter) sendError(err error) {
+	status := http.StatusServiceUnavailable
+	if refusal, isRefusal := errors.AsType[*claimapi.StatusError](err); isRefusal {
+		status = refusal.Status
+	} else if submit.FindRejection(err) != nil {
+		status = http.StatusForbidden
+	}
+	_ = w.sendUpdate(status, claimapi.Update{Error: err.Error()}) // It fails only if the caller has disconnected.
+}
+
+// sendFiles sends those that differ from the last call's, and reports whether there were any.
+func (w *updateWriter) sendFiles(files map[string][]byte) (isChanged bool, err error) {
+	update := claimapi.Update{Files: map[string]string{}}
+	for name, content := range files {
+		if string(content) != string(w.sentFiles[name]) {
+			update.Files[name] = string(content)
+		}
+	}
+	if len(update.Files) > 0 {
+		err = w.sendUpdate(http.StatusOK, update)
+	}
+	w.sentFiles = files
+	return len(update.Files) > 0, err
+}
+
+func (s *claimServer) handleClaim(response http.ResponseWriter, request *http.Request) {
+	output := &updateWriter{response: response}
+	settings, service, err := decodeClaimRequest(http.MaxBytesReader(response, request.Body, maxClaimRequestSize))
+	if err != nil {
+		output.sendError(refuseClaim(http.StatusBadRequest, "%v", err))
+		return
+	}
+	controller := http.NewResponseController(response)
+	_ = controller.SetReadDeadline(time.Time{}) // It fails only if the caller has disconnected.
+	held, err := s.claims.add(request.Context(), getCaller(request), service.InstanceName())
+	if err == nil {
+		// A caller that does not read must not keep an instance that it has lost.
+		stop := context.AfterFunc(held.ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(time.Second)) })
+		err = s.holdInstance(held, service, settings.OmitCRL, output)
+		stop()
+		s.claims.remove(service.InstanceName())
+	}
+	output.sendError(err)
+}
+
+// decodeClaimRequest reads all of body, after which the server notices the end of the connection.
+func decodeClaimRequest(body io.Reader) (request claimapi.Request, service config.Service, err error) {
+	decoder := json.NewDecoder(body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&request); err != nil {
+		return request, service, fmt.Errorf("decode the request: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return request, service, errors.New("the request has data after its JSON object")
+	}
+	service, err = request.Normalize()
+	return request, service, err
+}
+
+// holdInstance keeps service in the registry, and returns why the claim has ended.
+func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL bool, output *updateWriter) error {
+	name, update := service.InstanceName(), s.instances.newUpdate(claimSource)
+	update.Upsert(service, 0)
+	if err := update.Commit(s.lifetime); err != nil {
+		return refuseClaim(http.StatusConflict, "%v", err)
+	}
+	defer func() {
+		held.workloads.Update(nil, []schema.InstanceName{name})
+		if s.lifetime.Err() == nil { // A restart of the agent withdraws nothing, since the caller claims the instance again.
+			update := s.instances.newUpdate(claimSource)
+			update.Remove(name)
+			_ = update.Commit(s.lifetime) // A removal does not fail.
+		}
+	}()
+	replacedErr := refuseClaim(http.StatusConflict, "instance %s is in the agent's configuration", name)
+	i := s.instances.getInstance(name)
+	if i == nil || i.source != claimSource {
+		return replacedErr
+	}
+	if i.startErr != nil {
+		return i.startErr
+	}
+	i.getLogger().Info("instance claimed", "caller", held.caller.String())
+	held.workloads.Update([]workloadapi.Instance{{
+		Name: name, UserID: workloadapi.AnyID, GroupID: workloadapi.AnyID, OmitsRevocationList: omitsCRL, GetState: i.getWorkloadState,
+	}}, nil)
+	if _, err := i.identity.WaitForCredential(held.ctx); err != nil {
+		return err
+	}
+	for held.ctx.Err() == nil {
+		state, changed := i.getWorkloadState()
+		if i.getLifecycle() == stopped {
+			return replacedErr
+		}
+		if state.Credential != nil {
+			if err := s.sendState(held, state, output); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-changed:
+		case <-held.ctx.Done():
+		}
+	}
+	return context.Cause(held.ctx)
+}
+
+// sendState then waits for minWriteInterval, so that a series of revocations costs each claim one CRL a second.
+func (s *claimServer) sendState(held *claim, state workloadapi.State, output *updateWriter) error {
+	credential := *state.Credential
+	credential.Bundle = state.Bundle
+	files, err := credentials.Encode(&credential, s.client.Chain())
+	if err != nil {
+		return err
+	}
+	files[credentials.RevocationListFile] = s.revocationFiles.encodeList(state.RevocationList)
+	isChanged, err := output.sendFiles(files)
+	if isChanged && err == nil {
+		select {
+		case <-time.After(minWriteInterval):
+		case <-held.ctx.Done():
+		}
+	}
+	return err
+}
+
+func (s *claimServer) handleWorkloadAPI(response http.ResponseWriter, request *http.Request) {
+	caller, name := getCaller(request), schema.InstanceName{Service: request.PathValue("service"), Instance: request.PathValue("instance")}
+	held := s.claims.find(name)
+	if held == nil || held.caller != caller {
+		(&updateWriter{response: response}).sendError(refuseClaim(http.StatusForbidden, "%s holds no instance %q", caller, name))
+		return
+	}
+	connection, _, err := http.NewResponseController(response).Hijack()
+	if err != nil {
+		return
+	}
+	// A failure of either call ends the server's handshake.
+	_ = connection.SetDeadline(time.Time{})
+	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", claimapi.WorkloadAPIProtocol)
+	server, listener := workloadapi.NewServer(&held.workloads), newConnectionListener(connection)
+	defer server.Stop()
+	defer listener.Close()
+	defer context.AfterFunc(held.ctx, server.Stop)()
+	_ = server.Serve(listener) // It returns when the connection is closed.
+}
+
+// A connectionListener is a connection and the listener that accepts only it. Closing either closes both.
+type connectionListener struct {
+	net.Conn
+	isAccepted bool
+	closed     chan struct{}
+	markClosed func()
+}
+
+func newConnectionListener(connection net.Conn) *connectionListener {
+	l := &connectionListener{Conn: connection, closed: make(chan struct{})}
+	l.markClosed = sync.OnceFunc(func() { close(l.closed) })
+	return l
+}
+
+func (l *connectionListener) Accept() (net.Conn, error) {
+	if l.isAccepted {
+		<-l.closed
+		return nil, net.ErrClosed
+	}
+	l.isAccepted = true
+	return l, nil
+}
+
+func (l *connectionListener) Addr() net.Addr { return l.LocalAddr() }
+
+func (l *connectionListener) Close() error {
+	l.markClosed()
+	return l.Conn.Close()
+}

@@ -1,7 +1,0 @@
-package devcluster
-
-import "syscall"
-
-func newChildAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-}
