@@ -5,6 +5,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/edsig"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -60,6 +61,8 @@ type VerifiedRequest struct {
 	// Refusal is nil if the request is well formed and all its signatures are valid.
 	Refusal *schema.Refusal
 
+	// targetKey is that of the instance which the request is about, or zero. Hashing it here takes it off the serial path.
+	targetKey trie.Key
 	// logged is nil unless a replay has found the request in a certificate entry with the right TBS hash.
 	logged *loggedCertificate
 }
@@ -87,6 +90,9 @@ func (c *SignatureCache) VerifyRequests(genesis schema.Hash, encoded [][]byte) [
 
 func checkSyntax(genesis schema.Hash, request *schema.Request) VerifiedRequest {
 	verified := VerifiedRequest{Request: request, ID: request.ID(genesis)}
+	if name := GetTargetName(request.Operation); name != nil {
+		verified.targetKey = makeInstanceKey(*name)
+	}
 	if err := validateOperation(request.Operation); err != nil {
 		verified.Refusal = schema.Refuse(schema.Malformed, "%v", err)
 	} else if _, isIssue := request.Operation.(*schema.Issue); request.Path != nil && !isIssue {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -60,14 +59,14 @@ func (c *endpointCounts) isListedAsDualStack(rules *Rules) bool {
 	return c.getLayout(rules).isLarge && c.countMembers().ipv4 > 0 && c.countMembers().ipv6 > 0
 }
 
-// listLeaves returns the leaves of an instance whose host is in datacenter, under the service or alias name.
-func (i *instance) listLeaves(name, datacenter string, layout serviceLayout) (leaves []nametrie.Leaf) {
+// appendLeaves appends the leaves of an instance whose host is in datacenter, under the service or alias name.
+func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string, layout serviceLayout) []nametrie.Leaf {
 	addLeaf := func(kind nametrie.SectionKind, label, address string) {
 		endpoint := schema.Endpoint{InstanceName: i.Name, Address: address, Datacenter: datacenter}
 		leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: nametrie.Section{Kind: kind, Label: label}})
 	}
 	if !i.hasEndpointUnder(name) {
-		return nil
+		return leaves
 	}
 	isMember := i.getStatus() == statusUp || i.getStatus() == statusHostDown && layout.keepsDownHosts
 	if alias, isAlias := strings.CutPrefix(name, schema.AliasPrefix); isAlias {
@@ -106,7 +105,7 @@ func (t *transaction) publishEndpoint(previous, target *instance, datacenter str
 	for _, name := range listChangedNames(previous, target) {
 		before, after := t.indexes.services.replaceEndpoint(name, previous, target)
 		oldLayout, newLayout := before.getLayout(rules), after.getLayout(rules)
-		t.replaceLeaves(previous.listLeaves(name, datacenter, oldLayout), target.listLeaves(name, datacenter, newLayout))
+		t.replaceLeaves(name, datacenter, previous, oldLayout, target, newLayout)
 		t.changeLayout(name, target.Name, oldLayout, newLayout)
 		if name == target.Name.Service {
 			t.updateDualStackList(name, before.isListedAsDualStack(rules), after.isListedAsDualStack(rules))
@@ -127,16 +126,21 @@ func (t *transaction) withdrawEndpoint(target *instance) {
 	}
 }
 
-func (t *transaction) replaceLeaves(previous, next []nametrie.Leaf) {
+// replaceLeaves changes the leaves of an instance under name, and returns the larger of their numbers before and after.
+func (t *transaction) replaceLeaves(name, datacenter string, before *instance, oldLayout serviceLayout, after *instance, newLayout serviceLayout) int {
+	s := &t.scratch
+	s.oldLeaves, s.newLeaves = before.appendLeaves(s.oldLeaves[:0], name, datacenter, oldLayout), after.appendLeaves(s.newLeaves[:0], name, datacenter, newLayout)
+	previous, next := s.oldLeaves, s.newLeaves
 	for len(previous) > 0 && len(next) > 0 && previous[0] == next[0] {
 		previous, next = previous[1:], next[1:]
 	}
 	for index := range previous {
-		t.names.Delete(previous[index].GetKey())
+		t.names.deleteLeaf(&previous[index])
 	}
 	for index := range next {
-		t.names.Set(next[index].GetKey(), wire.Marshal(&next[index]))
+		t.names.setLeaf(&next[index])
 	}
+	return max(len(s.oldLeaves), len(s.newLeaves))
 }
 
 // changeLayout rewrites the leaves under the service or alias name, except those of the instance skipped.
@@ -147,9 +151,7 @@ func (t *transaction) changeLayout(name string, skipped schema.InstanceName, pre
 	for _, other := range t.indexes.services.listInstances(t.records, name) {
 		if other.Name != skipped {
 			owner, _ := loadHost(t.records, other.Host)
-			previousLeaves, nextLeaves := other.listLeaves(name, owner.Datacenter, previous), other.listLeaves(name, owner.Datacenter, next)
-			t.replaceLeaves(previousLeaves, nextLeaves)
-			t.rewrittenLeafCount += max(len(previousLeaves), len(nextLeaves))
+			t.rewrittenLeafCount += t.replaceLeaves(name, owner.Datacenter, other, previous, other, next)
 		}
 	}
 }
@@ -173,7 +175,7 @@ func (t *transaction) updateDualStackList(service string, wasListed, isListed bo
 	case isListed:
 		t.storeEndpoint(nametrie.MakeDualStackEndpoint(service))
 	default:
-		t.names.Delete(nametrie.Key(nametrie.MakeDualStackEndpoint(service).InstanceName))
+		t.names.deleteName(nametrie.MakeDualStackEndpoint(service).InstanceName)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"runtime"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/trie"
 )
 
@@ -13,7 +14,7 @@ type leafUpdate struct {
 	value []byte
 }
 
-// An updateList is a leafWriter that only lists the updates.
+// An updateList only lists the updates.
 type updateList []leafUpdate
 
 func (l *updateList) Set(key trie.Key, value []byte) { *l = append(*l, leafUpdate{key, value}) }
@@ -48,10 +49,11 @@ func (f *flatRecords) Get(key trie.Key) ([]byte, bool) {
 	return f.Editor.Get(key)
 }
 
-func (f *flatRecords) Set(key trie.Key, value []byte) {
+func (f *flatRecords) Store(key trie.Key, record wire.Message) {
+	value := wire.Marshal(record)
 	f.updates[getRecordPart(&key)].Set(key, value)
 	if isScanned(&key) {
-		f.Editor.Set(key, value)
+		f.Set(key, value)
 	} else {
 		f.changed[key] = value
 	}

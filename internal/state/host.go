@@ -145,8 +145,14 @@ func (t *transaction) retireHostKey(record *host) {
 
 // loadAuthorHost returns a copy of the host that signed request, and its grant.
 func (t *transaction) loadAuthorHost(request *VerifiedRequest) (*host, *parsedGrant, *schema.Refusal) {
+	return t.loadAuthorHostInto(new(host), request)
+}
+
+// loadAuthorHostInto is loadAuthorHost, and may use buffer for the copy.
+func (t *transaction) loadAuthorHostInto(buffer *host, request *VerifiedRequest) (*host, *parsedGrant, *schema.Refusal) {
 	if cached := t.cache.authors[request.Author]; cached != nil {
-		return new(*cached), t.loadHostGrant(cached), nil
+		*buffer = *cached
+		return buffer, t.loadHostGrant(cached), nil
 	}
 	author := loadPrincipal(t.records, request.Author)
 	if author.Role != roleHost {

@@ -53,7 +53,7 @@ func (t *transaction) setHostLiveness(record *host, liveCount uint32, markIndex 
 	switch {
 	case record.isDown() == wasDown:
 	case wasDown:
-		t.names.Delete(nametrie.Key(name))
+		t.names.deleteName(name)
 	default:
 		t.storeEndpoint(&schema.Endpoint{InstanceName: name, Address: record.Name, Datacenter: record.Datacenter})
 	}
@@ -101,7 +101,7 @@ func (t *transaction) storeIncarnation(record *registry.Incarnation) {
 func (t *transaction) unlinkIncarnation(record *registry.Incarnation) {
 	t.records.Delete(makeIncarnationIDKey(record.ID))
 	t.records.Delete(registry.MakeProcessKey(record.HostKey, record.Process))
-	t.names.Delete(nametrie.Key(nametrie.GetIncarnationName(record.ID)))
+	t.names.deleteName(nametrie.GetIncarnationName(record.ID))
 }
 
 // checkIncarnationRules refuses a request that names its process in the way of another state version.

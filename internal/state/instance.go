@@ -142,25 +142,49 @@ func makePagePrefix(key trie.Key) []byte {
 
 // loadInstance returns the record of name, or a new one if found is false.
 func loadInstance(records recordSource, name schema.InstanceName) (record *instance, found bool) {
-	key := makeInstanceKey(name)
-	if value, found := records.Get(key); found {
-		return decodeInstance(key, value), true
+	record = new(instance)
+	return record, record.load(records, name, makeInstanceKey(name))
+}
+
+// load overwrites i with the record of name, which has key, and reports whether that exists.
+func (i *instance) load(records recordSource, name schema.InstanceName, key trie.Key) bool {
+	value, found := records.Get(key)
+	if found {
+		i.decode(key, value)
+	} else {
+		*i = instance{Name: name, key: key, storedDeadline: noDeadline}
 	}
-	return &instance{Name: name, key: key, storedDeadline: noDeadline}, false
+	return found
+}
+
+func (i *instance) decode(key trie.Key, value []byte) {
+	*i = instance{key: key}
+	decodeInto(i, value)
+	i.storedDeadline = i.getDeadline()
 }
 
 func decodeInstance(key trie.Key, value []byte) *instance {
-	record := decodeRecord[instance](value)
-	record.key, record.storedDeadline = key, record.getDeadline()
+	record := new(instance)
+	record.decode(key, value)
 	return record
 }
 
-// loadTargetInstance returns the instance that a host's request is about, or nil for other requests.
-func loadTargetInstance(records recordSource, request *VerifiedRequest) (target *instance) {
-	if name := getTargetName(request); name != nil {
-		target, _ = loadInstance(records, *name)
+// loadTargetInstance loads the instance that a host's request is about into target. It returns that, or nil for other requests.
+func loadTargetInstance(records recordSource, request *VerifiedRequest, target *instance) *instance {
+	name := getTargetName(request)
+	if name == nil {
+		return nil
 	}
+	target.load(records, *name, request.getTargetKey(name))
 	return target
+}
+
+// getTargetKey takes the result of getTargetName.
+func (r *VerifiedRequest) getTargetKey(name *schema.InstanceName) trie.Key {
+	if r.targetKey[0] == 0 { // checkSyntax has not built r
+		return makeInstanceKey(*name)
+	}
+	return r.targetKey
 }
 
 func (t *transaction) storeInstance(record *instance) {

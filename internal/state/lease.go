@@ -33,7 +33,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, id s
 	if options != nil && !t.rules.HasEndpointOptions {
 		return nil, schema.Refuse(schema.Conflict, "endpoint options need state version 2, and the cluster has version 1")
 	}
-	host, grant, refusal := t.loadAuthorHost(request)
+	host, grant, refusal := t.loadAuthorHostInto(&t.scratch.author, request)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -44,14 +44,18 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, id s
 	if refusal != nil {
 		return nil, refusal
 	}
-	r := &leaseRequest{request, target, host, grant, incarnation, address, options, t.chooseStandbys(target, host, address, options), t.findMoveMark(target, host), 0}
+	r := &t.scratch.lease
+	*r = leaseRequest{request, target, host, grant, incarnation, address, options, t.chooseStandbys(target, host, address, options), t.findMoveMark(target, host), 0}
 	if issue, isIssue := request.Operation.(*schema.Issue); isIssue {
 		r.lifetime = t.chooseLifetime(r, issue)
 	}
 	if refusal := cmp.Or(t.checkLease(r), t.chargeHost(host, grant)); refusal != nil {
 		return nil, refusal
 	}
-	return func() { t.extendLease(r) }, nil
+	if t.scratch.applyLease == nil {
+		t.scratch.applyLease = func() { t.extendLease(r) }
+	}
+	return t.scratch.applyLease, nil
 }
 
 // changesEndpoint reports whether r differs from what its author has registered.

@@ -125,7 +125,7 @@ func (t *transaction) storeDownLeaf(record *host, marked sender) {
 
 func (t *transaction) deleteDownLeaf(record *host, marked sender) {
 	if marked.DownIndex != 0 {
-		t.names.Delete(nametrie.Key(nametrie.GetDownSenderName(record.Key, marked.ID)))
+		t.names.deleteName(nametrie.GetDownSenderName(record.Key, marked.ID))
 	}
 }
 

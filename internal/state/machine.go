@@ -141,7 +141,7 @@ func (m *Machine) runTransaction(requestCount int, run func(*transaction)) *Unse
 		records.layers = append(records.layers, &earlier.recordUpdates)
 	}
 	records.layers = append(records.layers, &batch.recordUpdates)
-	batch.transaction = newTransaction(base, m.indexes, m.indexes.recordCache, records, &batch.nameUpdates)
+	batch.transaction = newTransaction(base, m.indexes, m.indexes.recordCache, records)
 	run(batch.transaction)
 	batch.view = batch.transaction.buildView()
 	return batch

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -35,7 +34,7 @@ func (t *transaction) addMember(member schema.Member) {
 // retireMember retires the key and removes the endpoint of member.
 func (t *transaction) retireMember(member *schema.Member) {
 	t.storePrincipal(member.SigningKey, roleRetired, member.Name)
-	t.names.Delete(nametrie.Key(makeReplicaEndpoint(member).InstanceName))
+	t.names.deleteName(makeReplicaEndpoint(member).InstanceName)
 }
 
 func makeReplicaEndpoint(member *schema.Member) *schema.Endpoint {

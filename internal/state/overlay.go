@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/trie"
 )
 
@@ -79,8 +80,6 @@ func (l *updateLayer) Set(key trie.Key, value []byte) {
 	}
 }
 
-func (l *updateLayer) Delete(key trie.Key) { l.Set(key, nil) }
-
 // searchKey returns the position in sorted of the first key that is not below key.
 func (l *updateLayer) searchKey(sorted []int32, key *trie.Key) int {
 	position, _ := slices.BinarySearchFunc(sorted, key, func(index int32, key *trie.Key) int { return bytes.Compare(l.updates[index].Key[:], key[:]) })
@@ -118,7 +117,10 @@ type overlay struct {
 	base trie.Trie
 	// layers is in the order of the batches. The last one takes the updates.
 	layers []*updateLayer
+	values valueBuffer
 }
+
+func (o *overlay) Store(key trie.Key, record wire.Message) { o.Set(key, o.values.encodeValue(record)) }
 
 func (o *overlay) Set(key trie.Key, value []byte) { o.layers[len(o.layers)-1].Set(key, value) }
 func (o *overlay) Delete(key trie.Key)            { o.Set(key, nil) }

@@ -27,6 +27,11 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 			authors[i] = indexes.authors[request.Author]
 		}
 	}
+	for i := range requests {
+		if name := getTargetName(&requests[i]); name != nil {
+			loaded |= byte(indexes.services.byName[name.Service].counts[statusUp].ipv4)
+		}
+	}
 	for _, author := range authors {
 		if author != nil {
 			loaded |= loadFirstBytes(author.Name, author.Group, author.Datacenter) | author.recordKey[0] | author.recordKey[31]
@@ -38,7 +43,7 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	_, isFlat := records.(*flatRecords)
 	for i := range requests {
 		if name := getTargetName(&requests[i]); name != nil {
-			keys = append(keys, makeInstanceKey(*name))
+			keys = append(keys, requests[i].getTargetKey(name))
 			if isFlat && authors[i] != nil { // a hash table reads the slot that it writes
 				keys = append(keys, authors[i].recordKey)
 			}

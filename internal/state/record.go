@@ -129,10 +129,14 @@ func loadRecord[T any, P wire.Pointer[T]](source recordSource, key trie.Key) (P,
 // decodeRecord decodes a value that this package has encoded or, in a snapshot, has checked.
 func decodeRecord[T any, P wire.Pointer[T]](value []byte) P {
 	record := P(new(T))
+	decodeInto(record, value)
+	return record
+}
+
+func decodeInto(record wire.Message, value []byte) {
 	if err := wire.Unmarshal(value, record); err != nil {
 		panic(fmt.Sprintf("state: record is corrupt: %v", err))
 	}
-	return record
 }
 
 // A principalRole says what a key is registered as.

@@ -122,8 +122,9 @@ func (r *Replayer) executeBatch(batch *SealedBatch) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := newTransaction(r.executed, r.machine.indexes, r.machine.indexes.recordCache, &r.records, &r.records.updates[partEndpoints])
+	t := newTransaction(r.executed, r.machine.indexes, r.machine.indexes.recordCache, &r.records)
 	t.replayBatch(batch, seal)
+	t.names.encodeChanges(r.records.updates[partEndpoints].Set)
 	t.encodeCertificates(t.pendingCertificates)
 	t.seal.StateRoot, t.seal.NameRoot = seal.StateRoot, seal.NameRoot
 	result := t.buildResult(t.buildView())

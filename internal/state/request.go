@@ -32,8 +32,10 @@ func findRequest(records recordSource, request *VerifiedRequest, target *instanc
 	if target != nil && target.LatestRequest == key {
 		return target.LatestIndex, true
 	}
-	record, found := loadRecord[committedRequest](records, key)
-	return record.Index, found
+	if value, found := records.Get(key); found {
+		return decodeRecord[committedRequest](value).Index, true
+	}
+	return 0, false
 }
 
 func (t *transaction) executeRequest(request *VerifiedRequest, outcome *Outcome) {
@@ -68,7 +70,7 @@ func (t *transaction) planRequest(request *VerifiedRequest) (effect, Outcome) {
 	if request.Refusal != nil {
 		return nil, Outcome{Refusal: request.Refusal}
 	}
-	target := loadTargetInstance(t.records, request)
+	target := loadTargetInstance(t.records, request, &t.scratch.target)
 	if index, found := findRequest(t.records, request, target); found {
 		return nil, Outcome{Index: index, Duplicate: true}
 	}

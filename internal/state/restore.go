@@ -195,7 +195,7 @@ func (r *Restorer) Finish() (*Machine, error) {
 	}
 	if list := view.cluster.RevocationList; list != nil {
 		var err error
-		view.publication, err = r.origin.derivePublication(list.Index, list.Entry.Issuance, view.cluster.getRoots(), view.records.Edit())
+		view.publication, err = r.origin.derivePublication(list.Index, list.Entry.Issuance, view.cluster.getRoots(), &overlay{base: view.records})
 		if err != nil {
 			return nil, fmt.Errorf("snapshot: encode the CRL at index %d: %w", list.Index, err)
 		}

@@ -18,9 +18,9 @@ const (
 type UnsealedBatch struct {
 	transaction *transaction
 	// view lacks the tries, and their roots in its seal.
-	view                       *View
-	recordUpdates, nameUpdates updateLayer
-	sealedView                 atomic.Pointer[View]
+	view          *View
+	recordUpdates updateLayer
+	sealedView    atomic.Pointer[View]
 }
 
 // EndsEpoch reports whether the batch is the last of its epoch.
@@ -34,10 +34,15 @@ func (b *UnsealedBatch) computeResult(previous *View) *Result {
 	t, view := b.transaction, new(*b.view)
 	var tasks sync.WaitGroup
 	startTask := tasks.Go
-	if len(b.recordUpdates.updates)+len(b.nameUpdates.updates) < minParallelUpdates {
+	if len(b.recordUpdates.updates)+len(t.names) < minParallelUpdates {
 		startTask = func(task func()) { task() }
 	}
-	startTask(func() { view.names = previous.names.Apply(b.nameUpdates.updates) })
+	startTask(func() {
+		var latest updateLayer
+		latest.grow(len(t.names))
+		t.names.encodeChanges(latest.Set)
+		view.names = previous.names.Apply(latest.updates)
+	})
 	for certificates := range slices.Chunk(t.pendingCertificates, certificatesPerTask) {
 		startTask(func() { t.encodeCertificates(certificates) })
 	}

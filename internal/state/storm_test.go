@@ -26,10 +26,15 @@ func BenchmarkStorm(b *testing.B) {
 		h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(6 * time.Hour)}))
 		h.renewMembers()
 		h.accept(h.signAsAdmins(h.makeToken("fleet", "web", 1<<24)))
+		var runTime time.Duration
 		executeBatches := func(requests []VerifiedRequest) {
+			runTime = 0
 			for batch := range slices.Chunk(requests, *stormBatchLength) {
 				h.now += 60
-				if refusal := h.machine.Execute(1, h.now, batch).Outcomes[0].Refusal; refusal != nil {
+				start := time.Now()
+				unsealed := h.machine.Run(1, h.now, batch)
+				runTime += time.Since(start)
+				if refusal := h.machine.Seal(unsealed).Outcomes[0].Refusal; refusal != nil {
 					b.Fatal(refusal)
 				}
 			}
@@ -49,7 +54,8 @@ func BenchmarkStorm(b *testing.B) {
 		start, processorStart := time.Now(), testutil.ReadCPUTime()
 		executeBatches(requests)
 		count := float64(len(requests))
-		b.ReportMetric(float64(time.Since(start).Microseconds())/count, "µs-elapsed")
+		b.ReportMetric(float64(runTime.Microseconds())/count, "µs-run")
+		b.ReportMetric(float64((time.Since(start)-runTime).Microseconds())/count, "µs-seal")
 		b.ReportMetric(float64((testutil.ReadCPUTime()-processorStart).Microseconds())/count, "µs-processor")
 		runtime.ReadMemStats(&after)
 		b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/count, "B-allocated")

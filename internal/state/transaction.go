@@ -28,7 +28,7 @@ type transaction struct {
 	// seal has the batch's epoch, slot, time and age from the start.
 	seal     schema.Seal
 	records  recordStore
-	names    leafWriter
+	names    nameChangeList
 	cluster  *cluster
 	ceremony *ceremony
 	entries  [][]byte
@@ -53,36 +53,43 @@ type transaction struct {
 	replacedTokens map[trie.Key][]byte
 	// oldestUsableToken caches findOldestUsableToken.
 	oldestUsableToken *int64
+	scratch           requestScratch
 	// costlyRefusalCounts is by author.
 	costlyRefusalCounts map[schema.PublicKey]int
 }
 
-// A leafWriter takes the updates of a trie.
-type leafWriter interface {
-	Set(key trie.Key, value []byte)
-	Delete(key trie.Key)
+// A requestScratch has the memory that each request of a transaction reuses. Nothing may retain it after the request.
+type requestScratch struct {
+	target instance
+	author host
+	lease  leaseRequest
+	// applyLease is the effect of lease.
+	applyLease           effect
+	oldLeaves, newLeaves []nametrie.Leaf
 }
 
 // A recordStore holds the records: an *overlay, or the *flatRecords of a Replayer.
 type recordStore interface {
 	recordSource
-	leafWriter
+	Store(key trie.Key, record wire.Message)
+	Delete(key trie.Key)
 	Scan(prefix trie.Prefix) iter.Seq2[trie.Key, []byte]
 	ScanFrom(prefix trie.Prefix, start trie.Key) iter.Seq2[trie.Key, []byte]
 	Count(prefix trie.Prefix) int
 	PrefetchValues(keys []trie.Key)
 }
 
-func newTransaction(base *View, indexes *indexes, cache recordCache, records recordStore, names leafWriter) *transaction {
+func newTransaction(base *View, indexes *indexes, cache recordCache, records recordStore) *transaction {
 	return &transaction{
 		base: base, rules: base.Rules(), indexes: indexes, cache: cache, seal: base.seal,
-		records: records, names: names, cluster: base.cluster, ceremony: base.ceremony, publication: base.publication,
+		records: records, cluster: base.cluster, ceremony: base.ceremony, publication: base.publication,
 	}
 }
 
 // runSlot executes a slot up to its seal.
 func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) {
 	t.entries, t.outcomes = make([][]byte, 0, len(requests)+1), make([]Outcome, len(requests))
+	t.names = make(nameChangeList, 0, len(requests))
 	t.beginSlot(proposer, time)
 	for i := range requests {
 		if i%prefetchCount == 0 && len(requests)-i >= prefetchCount/2 {
@@ -180,7 +187,7 @@ func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
 	if recordKind(key[0]) == kindToken {
 		t.noteTokenChange(key)
 	}
-	t.records.Set(key, wire.Marshal(record))
+	t.records.Store(key, record)
 }
 
 func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, name string) {
@@ -189,7 +196,7 @@ func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, n
 }
 
 func (t *transaction) storeEndpoint(endpoint *schema.Endpoint) {
-	t.names.Set(nametrie.Key(endpoint.InstanceName), wire.Marshal(endpoint))
+	t.names.setLeaf(&nametrie.Leaf{Endpoint: *endpoint})
 }
 
 // makeIssuance returns the validity period of a certificate or CRL of this batch. It starts one

@@ -58,9 +58,10 @@ func (v *View) Check(request *VerifiedRequest) *schema.Refusal { return v.NewChe
 
 // NewChecker returns Check for one goroutine, which decodes each host and group only once.
 func (v *View) NewChecker() func(*VerifiedRequest) *schema.Refusal {
-	cache, records := makeRecordCache(), &overlay{base: v.records}
+	t := newTransaction(v, nil, makeRecordCache(), &overlay{base: v.records})
 	return func(request *VerifiedRequest) *schema.Refusal {
-		_, outcome := newTransaction(v, nil, cache, records, nil).planRequest(request)
+		t.costlyRefusalCounts = nil // a plan changes nothing else
+		_, outcome := t.planRequest(request)
 		return outcome.Refusal
 	}
 }
@@ -71,7 +72,7 @@ func (v *View) FindRequest(request *VerifiedRequest) (index int64, found bool) {
 	if request.Request == nil {
 		return 0, false
 	}
-	return findRequest(v.records, request, loadTargetInstance(v.records, request))
+	return findRequest(v.records, request, loadTargetInstance(v.records, request, new(instance)))
 }
 
 // MayReadNames reports whether key is that of a host, operator, admin, member or pending member.
