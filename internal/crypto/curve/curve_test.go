@@ -76,7 +76,10 @@ func checkPoint(t *testing.T, name string, actual Point, expected *edwards25519.
 	if err := new(Point).SetAffine(&coordinates[0]); err != nil {
 		t.Errorf("%s: %v", name, err)
 	}
-	if actual.HasSmallOrder() != (new(edwards25519.Point).MultByCofactor(expected).Equal(edwards25519.NewIdentityPoint()) == 1) {
+	if affineSum := basePoint; affineSum.AddAffine(&coordinates[0]) != nil || Normalize([]Point{affineSum})[0] != coordinates[1] {
+		t.Errorf("%s: AddAffine is wrong for %x", name, expected.Bytes())
+	}
+	if coordinates[0].HasSmallOrder() != (new(edwards25519.Point).MultByCofactor(expected).Equal(edwards25519.NewIdentityPoint()) == 1) {
 		t.Errorf("%s: HasSmallOrder is wrong for %x", name, expected.Bytes())
 	}
 	if actual.IsIdentity() != (expected.Equal(edwards25519.NewIdentityPoint()) == 1) {
@@ -199,4 +202,17 @@ func FuzzArithmeticMatchesLibrary(f *testing.F) {
 		checkPoint(t, "Pippenger's sum", evaluatePippenger(combination.terms, 6), expected)
 		checkPoint(t, "base multiple", *point.MultiplyBase(scalar), new(edwards25519.Point).ScalarBaseMult(scalar))
 	})
+}
+
+func TestAffinePointMustBeReducedAndOnTheCurve(t *testing.T) {
+	prime := fp.P()
+	primePlusOne, highBit := prime, one
+	primePlusOne[0]++
+	highBit[31] = 0x80
+	base := Normalize([]Point{basePoint})[0]
+	for _, invalid := range []Affine{{prime, one}, {Y: primePlusOne}, {Y: highBit}, {}, {base.Y, base.X}, {one, base.Y}} {
+		if sum := basePoint; new(Point).SetAffine(&invalid) == nil || sum.AddAffine(&invalid) == nil {
+			t.Errorf("point %x was accepted", invalid)
+		}
+	}
 }

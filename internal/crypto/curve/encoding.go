@@ -2,6 +2,7 @@ package curve
 
 import (
 	"errors"
+	"slices"
 
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
@@ -20,28 +21,74 @@ func (a *Affine) Bytes() [32]byte {
 
 // SetAffine sets p to a, or returns an error unless a is reduced and on the curve.
 func (p *Point) SetAffine(a *Affine) error {
-	x, y := fp.Elt(a.X), fp.Elt(a.Y)
-	fp.Modp(&x)
-	fp.Modp(&y)
-	if x != a.X || y != a.Y {
-		return errors.New("point has a coordinate that is not reduced")
+	var q addend
+	t, err := q.setAffine(a)
+	if err == nil {
+		*p = Point{a.X, a.Y, one, t}
+	}
+	return err
+}
+
+// AddAffine sets p to p + a, or returns the error of SetAffine. The check shares its products with the addition.
+func (p *Point) AddAffine(a *Affine) error {
+	var q addend
+	var sum completedPoint
+	_, err := q.setAffine(a)
+	if err == nil {
+		p.setCompleted(sum.add(p, &q, false))
+	}
+	return err
+}
+
+// setAffine also returns x·y.
+func (q *addend) setAffine(a *Affine) (t fp.Elt, err error) {
+	x, y := (*fp.Elt)(&a.X), (*fp.Elt)(&a.Y)
+	if !isReduced(x) || !isReduced(y) {
+		return t, errors.New("point has a coordinate that is not reduced")
 	}
 	// The equation is (y + x)·(y - x) = 1 + d·t².
-	var t, left, right fp.Elt
-	fp.Mul(&t, &x, &y)
-	fp.Add(&left, &y, &x)
-	fp.Sub(&right, &y, &x)
-	fp.Mul(&left, &left, &right)
-	fp.Sqr(&right, &t)
-	fp.Mul(&right, &right, &curveD)
-	fp.Add(&right, &right, &one)
+	var left, right fp.Elt
+	fp.Mul(&t, x, y)
+	fp.Add(&q.yPlusX, y, x)
+	fp.Sub(&q.yMinusX, y, x)
+	fp.Mul(&q.t2D, &t, &curveD)
+	fp.Mul(&left, &q.yPlusX, &q.yMinusX)
+	fp.Mul(&right, &q.t2D, &t)
+	fp.Add(&q.t2D, &q.t2D, &q.t2D)
 	fp.Sub(&left, &left, &right)
-	if !fp.IsZero(&left) {
-		return errNotOnCurve
+	if fp.Modp(&left); left != one {
+		return t, errNotOnCurve
 	}
-	*p = Point{x, y, one, t}
-	return nil
+	q.z2, q.isAffine = fp.Elt{2}, true
+	return t, nil
 }
+
+// isReduced takes a public element.
+func isReduced(element *fp.Elt) bool {
+	if element[31] < 0x7f {
+		return true
+	}
+	reduced := *element
+	fp.Modp(&reduced)
+	return reduced == *element
+}
+
+// smallOrderY has the y coordinate of each point whose order divides 8: 0, 1, -1, and those of order 8.
+var smallOrderY = func() [5]fp.Elt {
+	orderEight := fp.Elt{
+		0x26, 0xe8, 0x95, 0x8f, 0xc2, 0xb2, 0x27, 0xb0, 0x45, 0xc3, 0xf4, 0x89, 0xf2, 0xef, 0x98, 0xf0,
+		0xd5, 0xdf, 0xac, 0x05, 0xd3, 0xc6, 0x33, 0x39, 0xb1, 0x38, 0x02, 0x88, 0x6d, 0x53, 0xfc, 0x05,
+	}
+	values := [5]fp.Elt{one, orderEight}
+	for i := range 2 {
+		fp.Neg(&values[2+i], &values[i])
+		fp.Modp(&values[2+i])
+	}
+	return values
+}()
+
+// HasSmallOrder reports whether 8 times a is the identity, if SetAffine accepts a.
+func (a *Affine) HasSmallOrder() bool { return slices.Contains(smallOrderY[:], a.Y) }
 
 // SetBytes sets p to the point with the given public encoding, or returns an error if there is
 // none. As ZIP-215 requires, it accepts a y that is not reduced, and a sign bit when x is zero.

@@ -74,21 +74,11 @@ func (p *Point) IsIdentity() bool {
 	return subtle.ConstantTimeCompare(y[:], z[:])&^subtle.ConstantTimeCompare(z[:], new(fp.Elt)[:]) == 1
 }
 
-// HasSmallOrder reports whether 8·p is the identity.
-func (p *Point) HasSmallOrder() bool {
-	// The order is 1 or 2 if x = 0, it is 4 if y = 0, and it is 8 if x² + y² = 0.
-	var product, yy fp.Elt
-	fp.Sqr(&product, &p.x)
-	fp.Sqr(&yy, &p.y)
-	fp.Add(&product, &product, &yy)
-	fp.Mul(&product, &product, &p.t)
-	return fp.IsZero(&product)
-}
-
 // An addend is a point with its part of the addition formula done: y + x, y - x, 2·d·t and 2·z.
 type addend struct {
 	yPlusX, yMinusX, t2D, z2 fp.Elt
 	isScaled                 bool // so that z2 is 1, which saves a multiplication in each addition
+	isAffine                 bool // so that z2 is 2
 }
 
 func (a *addend) setPoint(p *Point) *addend {
@@ -96,7 +86,7 @@ func (a *addend) setPoint(p *Point) *addend {
 	fp.Sub(&a.yMinusX, &p.y, &p.x)
 	fp.Mul(&a.t2D, &p.t, &curve2D)
 	fp.Add(&a.z2, &p.z, &p.z)
-	a.isScaled = false
+	a.isScaled, a.isAffine = false, false
 	return a
 }
 
@@ -125,9 +115,12 @@ func (c *completedPoint) add(p *Point, q *addend, isNegated bool) *completedPoin
 	fp.Sub(&c.e, &p.y, &p.x)
 	fp.Add(&c.h, &p.y, &p.x)
 	fp.Mul(f, &p.t, &q.t2D) // C
-	if q.isScaled {
+	switch {
+	case q.isScaled:
 		*g = p.z
-	} else {
+	case q.isAffine:
+		fp.Add(g, &p.z, &p.z)
+	default:
 		fp.Mul(g, &p.z, &q.z2) // D
 	}
 	fp.Mul(&c.e, &c.e, yMinusX) // A

@@ -1,6 +1,7 @@
 package frost
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -20,10 +21,16 @@ func (e *Eighth) Wire(c *wire.Codec) {
 // decode sets point to (X, Y). It returns an error unless that is on the curve and stands for a
 // point other than the identity.
 func (e *Eighth) decode(point *curve.Point) error {
-	if err := point.SetAffine((*curve.Affine)(e)); err != nil {
-		return err
-	}
-	if point.HasSmallOrder() {
+	return cmp.Or(point.SetAffine((*curve.Affine)(e)), e.checkOrder())
+}
+
+// addTo adds (X, Y) to sum, or returns the error of decode.
+func (e *Eighth) addTo(sum *curve.Point) error {
+	return cmp.Or(sum.AddAffine((*curve.Affine)(e)), e.checkOrder())
+}
+
+func (e *Eighth) checkOrder() error {
+	if (*curve.Affine)(e).HasSmallOrder() {
 		return errors.New("point has small order")
 	}
 	return nil

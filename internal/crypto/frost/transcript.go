@@ -138,13 +138,7 @@ func (t *Transcript) VerifyOpenings(openings []Opening) (*Batch, error) {
 	b := allocateBatch(t.signers, t.inputs)
 	b.openings = openings
 	for signer, id := range t.signers.ids {
-		err := t.decodeOpening(signer, &openings[signer], func(index int, point curve.Point) {
-			if signer > 0 {
-				point.Add(&point, &b.groupCommitments[index])
-			}
-			b.groupCommitments[index] = point
-		})
-		if err != nil {
+		if err := t.addOpening(signer, &openings[signer], b.groupCommitments, signer == 0); err != nil {
 			return nil, fmt.Errorf("opening of member %d: %w", id, err)
 		}
 	}
@@ -155,8 +149,8 @@ func (t *Transcript) VerifyOpenings(openings []Opening) (*Batch, error) {
 	return b, nil
 }
 
-// decodeOpening checks an opening, and passes each of its points to visit.
-func (t *Transcript) decodeOpening(signer int, opening *Opening, visit func(index int, point curve.Point)) error {
+// addOpening checks an opening, and adds its points to sums, which are uninitialized if isFirst.
+func (t *Transcript) addOpening(signer int, opening *Opening, sums []curve.Point, isFirst bool) error {
 	if len(opening.Points) != len(t.inputs) {
 		return fmt.Errorf("%d nonce points for %d inputs", len(opening.Points), len(t.inputs))
 	}
@@ -168,13 +162,14 @@ func (t *Transcript) decodeOpening(signer int, opening *Opening, visit func(inde
 			return err
 		}
 	}
+	addPoint := (*Eighth).addTo
+	if isFirst {
+		addPoint = (*Eighth).decode
+	}
 	for i := range opening.Points {
-		var point curve.Point
-		err := opening.Points[i].decode(&point)
-		if err != nil {
+		if err := addPoint(&opening.Points[i], &sums[i]); err != nil {
 			return fmt.Errorf("nonce point %d: %w", i, err)
 		}
-		visit(i, point)
 	}
 	return nil
 }
@@ -182,7 +177,7 @@ func (t *Transcript) decodeOpening(signer int, opening *Opening, visit func(inde
 // FindCulprits returns the signers whose openings made VerifyOpenings fail.
 func (t *Transcript) FindCulprits(openings []Opening) (culprits []schema.MemberID) {
 	for signer, id := range t.signers.ids {
-		if t.decodeOpening(signer, &openings[signer], func(int, curve.Point) {}) != nil {
+		if t.addOpening(signer, &openings[signer], make([]curve.Point, len(t.inputs)), true) != nil {
 			culprits = append(culprits, id)
 		}
 	}
