@@ -78,8 +78,10 @@ func (p *testProcess) signAliased(service, instance string, aliases ...string) *
 }
 
 func TestAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T) {
-	t.Parallel()
-	h := newServingHarness(t)
+	runUnderBothMarks(t, testAliasOmitsDownHostsUnlessNoneWouldRemain)
+}
+
+func testAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T, h *harness) {
 	requireServices := func(expected string) {
 		t.Helper()
 		var services []string
@@ -90,7 +92,7 @@ func TestAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T) {
 		requireEqual(t, "services of the alias", fmt.Sprint(services), expected)
 	}
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
-	blue, green := h.startProcess("h1", "agent"), h.startProcess("h2", "agent")
+	blue, green := h.startAgent("h1"), h.startAgent("h2")
 	h.accept(blue.signAliased("web-blue", "a", "wiki"), green.signAliased("web-green", "a", "wiki"))
 	blue.kill()
 	requireServices("[web-green]")
@@ -102,17 +104,20 @@ func TestAliasOmitsDownHostsUnlessNoneWouldRemain(t *testing.T) {
 }
 
 func TestSharedAliasesMatchTheirModel(t *testing.T) {
-	t.Parallel()
-	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 3))
+	runUnderBothMarks(t, testSharedAliasesMatchTheirModel)
+}
+
+func testSharedAliasesMatchTheirModel(t *testing.T, h *harness) {
+	random := rand.New(rand.NewPCG(1, 3))
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki", "@blog")}))
-	agents := []*testProcess{h.startProcess("h1", "agent"), h.startProcess("h2", "agent")}
+	agents := []*testProcess{h.startAgent("h1"), h.startAgent("h2")}
 	for range 300 {
 		agent := agents[random.IntN(2)]
 		host := agent.host
 		name := schema.InstanceName{Service: fmt.Sprint("web-", random.IntN(2)), Instance: host}
 		switch random.IntN(6) {
 		case 0:
-			h.execute(h.sign("r1", agent.collectOwnVotes(3)))
+			h.execute(agent.signMark())
 		case 1:
 			h.execute(h.sign(host, &schema.Release{Name: name}))
 		case 2:

@@ -61,12 +61,13 @@ func TestEndpointOptionsAreValidated(t *testing.T) {
 }
 
 // The incremental updates must give the leaves that an independent model derives, across every change of layout.
-func TestSectionsMatchTheirModel(t *testing.T) {
-	t.Parallel()
-	h, random := newServingHarness(t), rand.New(rand.NewPCG(1, 2))
+func TestSectionsMatchTheirModel(t *testing.T) { runUnderBothMarks(t, testSectionsMatchTheirModel) }
+
+func testSectionsMatchTheirModel(t *testing.T, h *harness) {
+	random := rand.New(rand.NewPCG(1, 2))
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
 	const instanceCount = nametrie.SampleSize + 12
-	agents := []*testProcess{h.startProcess("h1", "agent"), h.startProcess("h2", "agent")}
+	agents := []*testProcess{h.startAgent("h1"), h.startAgent("h2")}
 	signRegister := func(number int) *schema.Request {
 		options := &schema.EndpointOptions{IsUnhealthy: random.IntN(8) == 0, Aliases: []string{"wiki"}[:number%3/2]}
 		if random.IntN(2) == 0 {
@@ -86,7 +87,7 @@ func TestSectionsMatchTheirModel(t *testing.T) {
 			}
 			h.accept(requests...)
 		case step%5 < 2:
-			h.execute(h.sign("r1", agent.collectOwnVotes(3)))
+			h.execute(agent.signMark())
 		case step%5 == 2:
 			h.execute(agent.signDeregister(fmt.Sprint("i", number)))
 		case step%5 == 3:

@@ -42,6 +42,28 @@ func (h *harness) startProcess(host, name string) *testProcess {
 	return p
 }
 
+// runUnderBothMarks runs test with the host marks of state version 3, and with incarnations.
+func runUnderBothMarks(t *testing.T, test func(*testing.T, *harness)) {
+	t.Parallel()
+	t.Run("version3", func(t *testing.T) { test(t, newServingHarness(t, useVersion3)) })
+	t.Run("version4", func(t *testing.T) { test(t, newServingHarness(t)) })
+}
+
+// startAgent returns under state version 3 a process without a name, whose endpoints follow the mark of its host.
+func (h *harness) startAgent(host string) *testProcess {
+	if !h.getView().Rules().HasIncarnations {
+		return &testProcess{harness: h, host: host}
+	}
+	return h.startProcess(host, schema.AgentProcess)
+}
+
+func (p *testProcess) signMark() *schema.Request {
+	if p.name == "" {
+		return p.sign("r1", p.collectVotes(3, p.host))
+	}
+	return p.sign("r1", p.collectOwnVotes(3))
+}
+
 func (p *testProcess) signOpen() *schema.Request {
 	o := &schema.OpenIncarnation{Process: p.name, Rank: p.rank}
 	if predecessor, _ := p.readRegistrations(p.host, p.name); predecessor != nil {
@@ -52,18 +74,23 @@ func (p *testProcess) signOpen() *schema.Request {
 
 func (p *testProcess) reopen() {
 	p.Helper()
-	if p.id = schema.IncarnationID(p.accept(p.signOpen())); p.rank == 0 {
+	if p.name == "" {
+		p.execute(p.sign(p.host, &schema.MarkHostUp{}))
+	} else if p.id = schema.IncarnationID(p.accept(p.signOpen())); p.rank == 0 {
 		p.rank = p.id
 	}
 }
 
 func (p *testProcess) reopenIfDown() {
-	if status, found := p.getStatus(); !found || status.IsDown {
+	if status, found := p.getStatus(); p.name != "" && (!found || status.IsDown) { // A monitored registration clears the mark of a host.
 		p.reopen()
 	}
 }
 
 func (p *testProcess) signEndpoint(name schema.InstanceName, address string, options *schema.EndpointOptions) *schema.Request {
+	if p.name == "" {
+		options.IsMonitored = true
+	}
 	return p.sign(p.host, &schema.Register{Name: name, Address: address, Options: options, Incarnation: p.id})
 }
 
@@ -137,7 +164,7 @@ func (p *testProcess) collectOwnVotes(voterCount int) *schema.MarkIncarnationsDo
 // kill has the process marked down.
 func (p *testProcess) kill() {
 	p.Helper()
-	p.accept(p.sign("r1", p.collectOwnVotes(3)))
+	p.accept(p.signMark())
 }
 
 const otherAddress = "10.0.0.9:1"

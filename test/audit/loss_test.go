@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,7 +57,10 @@ func TestRecoveryKeepsTheNewestReceipt(t *testing.T) {
 	cluster.WaitForStatus("r6 and r7 answer", func(status harness.Status) bool {
 		return status.Replicas[5].Status != nil && status.Replicas[6].Status != nil
 	})
-	cluster.RunSeptet("recover", "--receipt", receiptPath, "--timeout", harness.Timeout.String()).Expect(0, "accepted", "keep every confirmed entry")
+	pipePath, receipt := filepath.Join(t.TempDir(), "pipe"), harness.ReadFile(t, receiptPath) // It can be read only once.
+	harness.Check(t, syscall.Mkfifo(pipePath, 0o600))
+	go func() { _ = os.WriteFile(pipePath, []byte(receipt), 0o600) }()
+	cluster.RunSeptet("recover", "--receipt", pipePath, "--timeout", harness.Timeout.String()).Expect(0, "accepted", "keep every confirmed entry")
 	waitUntilAllServe(cluster)
 	cluster.CheckReceipts(1, load.Stop())
 }
@@ -67,7 +71,7 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 	for _, test := range []struct {
 		stateVersion uint16
 		dropsEpoch   bool
-	}{{3, false}, {3, true}, {4, false}, {4, true}} {
+	}{{2, false}, {2, true}, {3, false}, {3, true}, {4, false}, {4, true}} {
 		t.Run(fmt.Sprintf("stateVersion=%d,dropsEpoch=%v", test.stateVersion, test.dropsEpoch), func(t *testing.T) {
 			t.Parallel()
 			cluster, mirrorPath, auditPath := harness.StartCluster(t, devcluster.Options{StateVersion: test.stateVersion}), t.TempDir(), t.TempDir()

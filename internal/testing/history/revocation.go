@@ -39,10 +39,11 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 	return certificates
 }
 
-// checkLostSerials requires each lost certificate on a CRL that a client has requested after the loss.
+// checkLostSerials requires each lost certificate on a CRL that a client has requested after the loss, unless a recovery has since replaced the root.
 func (c *checker) checkLostSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
 	for serial, certificate := range certificates {
-		if certificate.loss != nil && !isListed[serial] && o.Start.Sub(certificate.loss.End) > maxStaleness+c.ClockTolerance && !certificate.notAfter.Before(list.ThisUpdate) {
+		isRootRetired := slices.ContainsFunc(c.chain.recoveries, func(r *signedRecovery) bool { return r.replacesRoot && serial < max(r.keptSize, r.lostSize) })
+		if certificate.loss != nil && !isRootRetired && !isListed[serial] && o.Start.Sub(certificate.loss.End) > maxStaleness+c.ClockTolerance && !certificate.notAfter.Before(list.ThisUpdate) {
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v omits serial number %d, whose certificate a recovery has lost", list.Number, serial))
 		}
 	}
@@ -67,7 +68,7 @@ func (c *checker) checkRevocationLists() {
 				isListed[listed.SerialNumber.Int64()] = true
 			}
 			c.checkListedSerials(o, list, isListed, certificates)
-			if o.loss == nil && !slices.ContainsFunc(c.chain.recoveries, func(r *signedRecovery) bool { return r.replacesRoot }) {
+			if o.loss == nil {
 				c.checkLostSerials(o, list, isListed, certificates)
 			}
 		}

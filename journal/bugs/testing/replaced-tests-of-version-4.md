@@ -13,10 +13,12 @@ simulator's 100 removed tests, and each replacement exists. The other is the clo
 |---|---|---|
 | Tests on `mockcluster` | Its seals have state version 1 unless a test sets 2 or 3, and it has no incarnations. The agent's endpoint repair, conflict report and `UnhealthyInstanceYieldsToItsClone` therefore run only on the path for earlier versions. Version 4 has the reconciler's model, the simulator and `test/workloads`, which are other tests. | Give the mock incarnations, and run these under both versions. |
 | The history's `verifyRoot` | [Fixed](name-roots-after-a-backlog.md) for queued updates. After more than 2,048 lapses at once, later name roots are still not compared, and no longer count as checked. | Give lapses a budget of their own. |
-| The history's `checkLostSerials` | One recovery that replaces the root disables it for the whole run, also for losses after that recovery. No chaos scenario replaces the root yet. | Exempt only the serial numbers before that recovery, as the simulator's `isRootReplacedAfter` does. |
-| `ReceiptLoaderReadsAPipeOnceAndVerifiesEachLoad` | Removed with its type. `recover` now loads each receipt once, but no test gives it a pipe. | Pass a FIFO to `recover --receipt`. |
-| `SharedAliasesMatchTheirModel`, `SectionsMatchTheirModel`, `AliasOmitsDownHostsUnlessNoneWouldRemain` | They moved to incarnations, so they no longer run with the host marks of version 3, which a fleet uses until it raises the version. | Run them under both. |
-| `ClientsResumeAfterARestoreFromALaggingMirror` | Versions 3 and 4 replace 2 and 3. The stored clusters and the simulator still restore version 2, but not with this test's clients and relay. | Add the two cases again. |
+
+## Weaker, and since restored
+
+- The history's `checkLostSerials` was off in a run that replaces the root. It exempts only the serial numbers before that recovery.
+- No test gave `recover --receipt` a pipe. One in `test/audit/loss_test.go` does.
+- Three tests of aliases and sections had lost the host marks of version 3, and `ClientsResumeAfterARestoreFromALaggingMirror` its cases of version 2.
 
 ## Changed, and accepted
 
