@@ -91,6 +91,7 @@ func (r *Resolver) leaveRelays(e *exchange) {
 	}
 	switch {
 	case r.exchange != e:
+	case e.hasTriedRelays && e.failureCount == 0 && e.startedAt < r.relays.replicaRetryAt: // They refuse once their own sync has failed.
 	case isCovered && !e.hasTriedReplicas && e.startedAt < r.relays.replicaRetryAt:
 		e.cause = r.relays.outageCause
 		r.failExchange(e, errors.New("the relays have refused the sync"))

@@ -11,6 +11,7 @@ package relay
 import (
 	"io"
 	"net/netip"
+	"time"
 
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/trust"
@@ -52,6 +53,9 @@ type Core struct {
 	forwarder    *forwarder
 	reads        *readCache
 	heartbeats   *heartbeat.Forwarder
+	// head is served until headExpiry.
+	head       *schema.Head
+	headExpiry time.Duration
 }
 
 // NewCore returns a Core whose mirror starts to sync, and that registers itself if its host is granted to.

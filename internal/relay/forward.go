@@ -148,7 +148,7 @@ func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
 	}, func(reply *protocol.Committed, err error) {
 		switch rejection := f.host.Peers.GetRejection(err); {
 		case err == nil:
-			if !r.isCancelled {
+			if store.ObserveHead(&reply.Receipt.Head); !r.isCancelled {
 				f.stats.Latency.Observe(f.host.Now() - r.arrivedAt)
 			}
 			f.finishRequest(r, reply, &f.stats.Committed)

@@ -27,6 +27,8 @@ const (
 	fetchTimeout    = 3 * time.Second
 	// replyLifetime is how long a reply serves equal calls.
 	replyLifetime = time.Second
+	// The hosts that enrol within headLifetime get one head, and so need the same consistency proof.
+	headLifetime = 200 * time.Millisecond
 	// headPollInterval separates the calls for a head while the mirror is not fresh.
 	headPollInterval = time.Second
 )
@@ -170,13 +172,16 @@ func (r *readCache) serveConsistency(c *call, message *protocol.GetConsistency) 
 	})
 }
 
-// getHead returns the mirror's head while that is fresh, so that the hosts which enrol together need the same proof.
+// getHead returns the latest head of the mirror and of the receipts, or nil. It changes at most once in headLifetime.
 func (c *Core) getHead() *schema.Head {
-	if status := c.names.Status(); status.TTL > 0 && !c.host.Trust.IsHeadDropped(status.Head) {
-		c.host.Trust.ObserveHead(status.Head)
-		return status.Head
+	store, now := c.host.Trust, c.host.Now()
+	if status := c.names.Status(); status.TTL > 0 {
+		store.ObserveHead(status.Head)
 	}
-	return c.host.Trust.GetHead()
+	if c.head == nil || now >= c.headExpiry || store.IsHeadDropped(c.head) {
+		c.head, c.headExpiry = store.GetHead(), now+headLifetime
+	}
+	return c.head
 }
 
 // pollHead asks one replica after another for its head while the mirror has no fresh one, as at a start.

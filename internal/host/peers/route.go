@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
 )
 
 // Any number of relays may be faulty, so a call ViaRelays reaches the replicas in bounded time whatever they do. Yet a
@@ -20,9 +22,12 @@ const (
 	relaySilenceTimeout, silentFallbackDelay = 750 * time.Millisecond, 2500 * time.Millisecond
 	// minRelayHedgeDelay lets a relay hedge its own call to a distant replica, before a read goes to the next relay.
 	minRelayHedgeDelay = 500 * time.Millisecond
-	// The fallback delay is from relayStallTimeout to twice that if a relay claims to wait for the replicas. It exceeds
-	// the time in which they serve a whole fleet.
-	relayStallTimeout = 40 * time.Second
+	// If a relay claims to wait for the replicas, the fallback delay is from once to twice stallTimeoutPerRelay for each relay that
+	// the host knows, since a small fleet cannot overload the replicas.
+	stallTimeoutPerRelay = 5 * time.Second
+	// A log that grows by minBacklogRate entries a second supports that claim. The delay is then from once to twice
+	// backlogTimeout, in which the replicas serve a whole fleet, even for a call near its deadline.
+	minBacklogRate, backlogTimeout = 1000, maxRelays * stallTimeoutPerRelay
 	// After the replicas have served a call that the relays did not, calls go to both for twice as long as that has
 	// lasted, within these bounds.
 	minBypassDuration, maxBypassDuration = 10 * time.Second, 5 * time.Minute
@@ -46,18 +51,29 @@ const (
 type relayHealth struct {
 	// A relay can serve reads and drop requests, so each has its record.
 	requests, reads relayRecord
+	// headFetch gets a head from the preferred relay.
+	headFetch env.SharedOperation
 }
 
 type relayRecord struct {
-	// stalledSince is the start of the first call that the replicas have served in the relays' place, if isStalled.
-	stalledSince time.Duration
-	isStalled    bool
+	// stalledSince is the start of the first call that the relays have delayed or failed since their last result, if isStalled.
+	// So calls with short deadlines add up to one stall.
+	stalledSince, lastStallAt time.Duration
+	isStalled                 bool
 	// Calls go to the relays and the replicas at once until bypassEnd.
 	bypassEnd time.Duration
 }
 
 func (h *relayHealth) isBypassed(now time.Duration) bool {
 	return now < max(h.requests.bypassEnd, h.reads.bypassEnd)
+}
+
+// markStalled takes the start of a call that the relays have not served in time. It forgets a stall that no call has seen for long.
+func (r *relayRecord) markStalled(startedAt time.Duration) {
+	if !r.isStalled || startedAt > max(r.lastStallAt, r.bypassEnd)+maxBypassDuration {
+		r.isStalled, r.stalledSince = true, startedAt
+	}
+	r.lastStallAt = max(r.lastStallAt, startedAt)
 }
 
 // A relayedCall is the part of a call that goes to relays.
@@ -69,13 +85,15 @@ type relayedCall struct {
 	// failed holds the relays that have failed the call other than by a claim of load. hasClaim is set by such a claim.
 	failed   []*Peer
 	hasClaim bool
+	// startHead is the host's head at the start of the call, or nil.
+	startHead *schema.Head
 	// isBypassing is set if the replicas were called from the start.
 	isBypassing bool
 }
 
 func (c *call) callRelays() {
 	relays, now := &c.set.relays, c.startedAt
-	r := &relayedCall{record: &relays.reads, policy: &calling.Call[*Peer]{
+	r := &relayedCall{record: &relays.reads, startHead: c.set.config.Trust.GetHead(), policy: &calling.Call[*Peer]{
 		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: cmp.Or(c.options.MinTimeout, minRelayHedgeDelay),
 	}}
 	if request, isSubmit := c.message.(*protocol.Submit); isSubmit {
@@ -112,11 +130,51 @@ func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
 
 // handleRelayTimeout calls the replicas, unless a relay claims that they are the cause of the delay.
 func (c *call) handleRelayTimeout() {
-	if !c.relayed.hasClaim && !slices.ContainsFunc(c.exchanges, func(e *exchange) bool { return e.isAccepted }) {
+	r, now := c.relayed, c.set.env.Now()
+	isQueued := len(c.asked) == 0 && c.set.findConnectedRelay() != nil // It waits behind calls that a relay has accepted.
+	if !r.hasClaim && !isQueued && !slices.ContainsFunc(c.exchanges, func(e *exchange) bool { return e.isAccepted }) {
 		c.fallBackToReplicas()
-	} else {
-		c.scope.After(c.limitFallbackDelay(backoff.Draw(c.set.env.Random, relayStallTimeout, 2*relayStallTimeout)), c.fallBackToReplicas)
+		return
 	}
+	r.record.markStalled(c.startedAt)
+	drawStallEnd := func(timeout time.Duration) time.Duration {
+		return min(c.startedAt, r.record.stalledSince) + backoff.Draw(c.set.env.Random, timeout, 2*timeout)
+	}
+	c.scope.After(drawStallEnd(backlogTimeout)-now, c.fallBackToReplicas)
+	stallEnd := drawStallEnd(stallTimeoutPerRelay * time.Duration(len(c.set.relays.peers)))
+	c.scope.After(c.limitFallbackDelay(stallEnd-c.startedAt), c.fallBackUnlessBacklogged)
+}
+
+// fallBackUnlessBacklogged calls the replicas unless verified heads show that those have been busy since the start of the call.
+func (c *call) fallBackUnlessBacklogged() {
+	s, earlier, relay := c.set, c.relayed.startHead, c.set.findConnectedRelay()
+	if earlier == nil || relay == nil || c.policy != nil {
+		c.fallBackToReplicas()
+		return
+	}
+	s.relays.headFetch.Join(c.scope, func(done func(error)) {
+		scope := s.env.Lifetime.WithTimeout(min(relaySilenceTimeout, (s.env.Now()-c.startedAt)/8))
+		relay.connection.Session.SyncChain(scope, func(err error) {
+			scope.Close()
+			done(err)
+		})
+	}, func(error) {
+		latest := s.config.Trust.GetHead()
+		// A relay's head may be a second old, so it need cover only half of the wait.
+		if period := max((s.env.Now()-c.startedAt)/2, latest.Seal.Age-earlier.Seal.Age); float64(latest.Size-earlier.Size) < minBacklogRate*period.Seconds() {
+			c.fallBackToReplicas()
+		}
+	}, func() {})
+}
+
+// findConnectedRelay returns the most preferred one, or nil.
+func (s *Set) findConnectedRelay() *Peer {
+	for _, relay := range s.relays.caller.RankReplicas() {
+		if relay.getConnectionState() == calling.Connected {
+			return relay
+		}
+	}
+	return nil
 }
 
 func (c *call) fallBackToReplicas() {
@@ -132,13 +190,10 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 	case err == nil && peer.isRelay:
 		*r.record = relayRecord{}
 	case err == nil:
-		isAnyConnected := slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.getConnectionState() == calling.Connected })
-		if r.isBypassing && isAnyConnected { // The replicas are one hop nearer, so this shows no fault.
+		if r.isBypassing && c.set.findConnectedRelay() != nil { // The replicas are one hop nearer, so this shows no fault.
 			return
 		}
-		if !r.record.isStalled || c.startedAt > r.record.bypassEnd+maxBypassDuration {
-			r.record.isStalled, r.record.stalledSince = true, c.startedAt
-		}
+		r.record.markStalled(c.startedAt)
 		duration := min(max(2*(now-r.record.stalledSince), minBypassDuration), maxBypassDuration)
 		r.record.bypassEnd = now + backoff.AddJitter(c.set.env.Random, duration)
 	case !peer.isRelay:
