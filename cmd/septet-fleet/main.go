@@ -14,6 +14,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/cli"
 	"github.com/lomafreight/septet/internal/testing/chaos"
+	"github.com/lomafreight/septet/internal/testing/largefleet"
 )
 
 func main() {
@@ -25,6 +26,8 @@ func main() {
 	}
 	root.AddCommand(newStormCommand(), newResolversCommand(), newMergeCommand(), newLiarCommand(), newLyingRelayCommand(), newChaosCommand(), newRecordCommand(), newCheckCommand())
 	root.AddCommand(newServicesCommand(), newHostCommand(), newSummarizeCommand(), newSitesCommand(), newSiteReplicaCommand())
+	root.AddCommand(newLargeCommand(), newShardCommand())
+	largefleet.ServeProfileRequests()
 	cli.RefuseLeadingZeros(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	if filepath.Base(os.Args[0]) == chaos.SeptetProgram { // A chaos run links this name, to need no other program.

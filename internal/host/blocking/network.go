@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -22,6 +23,11 @@ type network struct {
 	loop    *sched.Loop
 	dialer  transport.Dialer
 	readers sync.WaitGroup
+}
+
+// NewNetwork returns the sockets of hosts that run on loop without a Client.
+func NewNetwork(loop *sched.Loop, dialer transport.Dialer) host.Network {
+	return &network{loop: loop, dialer: dialer}
 }
 
 // A socket implements peers.Socket.

@@ -34,7 +34,7 @@ func TestPlanIsSkewedAndComplete(t *testing.T) {
 		t.Errorf("%d distinct addresses, expected %d", len(addresses), len(p.instances))
 	}
 	for count := 1; count < 500; count++ {
-		starts := computeServiceStarts(count)
+		starts := ComputeServiceStarts(count, max(1, count/meanServiceSize))
 		if starts[len(starts)-1] != count || !slices.IsSorted(starts) || len(slices.Compact(slices.Clone(starts))) != len(starts) {
 			t.Fatalf("%d instances give the service starts %v", count, starts)
 		}
@@ -66,12 +66,12 @@ func TestHistogramQuantilesSurviveJSONAndMerging(t *testing.T) {
 }
 
 func TestMaxStallCountsOnlyTimeWithOutstandingRequests(t *testing.T) {
-	failure := errors.New("failed")
-	for expected, outcomes := range map[time.Duration][]outcome{
-		2:  {{0, 1, nil}, {100, 102, nil}},
-		5:  {{0, 10, nil}, {1, 5, nil}},
-		7:  {{0, 7, failure}, {100, 101, nil}},
-		20: {{0, 10, failure}, {5, 20, nil}},
+	const failure = "failed"
+	for expected, outcomes := range map[time.Duration][]Outcome{
+		2:  {{0, 1, ""}, {100, 102, ""}},
+		5:  {{0, 10, ""}, {1, 5, ""}},
+		7:  {{0, 7, failure}, {100, 101, ""}},
+		20: {{0, 10, failure}, {5, 20, ""}},
 	} {
 		if stall := computeMaxStall(outcomes); stall != expected {
 			t.Errorf("stall of %v is %d, expected %d", outcomes, stall, expected)

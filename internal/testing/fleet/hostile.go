@@ -114,7 +114,7 @@ func EnrollHostileHosts(ctx context.Context, adminConfig blocking.Config, adminK
 	defer admin.Close()
 	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
 	defer cancel()
-	token, err := createGroupToken(ctx, admin, adminKeys, options.HostCount, &schema.SetGroup{Group: group, Grant: schema.Grant{
+	token, err := CreateGroupToken(ctx, admin, adminKeys, options.HostCount, &schema.SetGroup{Group: group, Grant: schema.Grant{
 		Services: []string{group + "-*"}, Networks: []string{endpointNetwork},
 		MaxInstances: uint32(options.InstancesPerHost), OperationsPerMinute: config.DefaultOperationsPerMinute,
 	}})
@@ -122,7 +122,7 @@ func EnrollHostileHosts(ctx context.Context, adminConfig blocking.Config, adminK
 		return nil, err
 	}
 	hosts, chain := make(HostileHosts, options.HostCount), admin.Chain()
-	return hosts, runConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error {
+	return hosts, RunConcurrently(ctx, len(hosts), setupConcurrency, func(ctx context.Context, i int) error {
 		members := chain.Latest().Members
 		hosts[i] = &hostileHost{
 			name: group + "-" + strconv.Itoa(i), behaviour: options.Behaviours[i%len(options.Behaviours)], instanceCount: options.InstancesPerHost,
@@ -181,7 +181,7 @@ func (h *hostileHost) run(ctx context.Context, addresses []string) (_ HostileCou
 			var requests []*schema.Request
 			requests, err = behaviour.buildRound(h, callCtx)
 			pool.submitAll(requests)
-			sleepUntil(ctx, start.Add(behaviour.interval))
+			SleepUntil(ctx, start.Add(behaviour.interval))
 		}
 		cancel()
 	}

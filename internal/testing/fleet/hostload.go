@@ -123,7 +123,7 @@ func (h *hostLoad) getTime() time.Duration { return time.Since(h.origin) }
 
 // waitUntil waits for a schedule time, and reports whether ctx is still active.
 func (h *hostLoad) waitUntil(ctx context.Context, at time.Duration) bool {
-	sleepUntil(ctx, h.origin.Add(at))
+	SleepUntil(ctx, h.origin.Add(at))
 	return ctx.Err() == nil
 }
 

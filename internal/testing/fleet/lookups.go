@@ -74,7 +74,7 @@ func (s *storm) prepareLocalLookups(ctx context.Context) (*localLookups, error) 
 	if all := slices.Concat(hosts, overflowingHosts); len(all) > 0 && !s.ColdStart {
 		fmt.Fprintf(s.Progress, "starting %d resolvers\n", len(all))
 		go s.keepCachesWarm(warmCtx, all)
-		if err := runConcurrently(ctx, len(all), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, all[i]) }); err != nil {
+		if err := RunConcurrently(ctx, len(all), setupConcurrency, func(ctx context.Context, i int) error { return s.fillCache(ctx, all[i]) }); err != nil {
 			stopWarming()
 			return nil, fmt.Errorf("start a resolver: %w", err)
 		}
@@ -166,7 +166,7 @@ func (p *plan) drawDependencies(host, count int) []dependency {
 func (s *storm) fillCache(ctx context.Context, h *resolvingHost) error {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	return runConcurrently(ctx, min(len(h.dependencies), names.MaxSelectors), names.MaxChanges, func(ctx context.Context, i int) error {
+	return RunConcurrently(ctx, min(len(h.dependencies), names.MaxSelectors), names.MaxChanges, func(ctx context.Context, i int) error {
 		return cacheName(ctx, h.Client, blocking.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
 	})
 }
@@ -197,6 +197,6 @@ func (s *storm) keepCachesWarm(ctx context.Context, hosts []*resolvingHost) {
 				_, _ = h.ResolveCached(blocking.Query{Service: s.plan.serviceNames[h.dependencies[i].service]})
 			}
 		}
-		sleepUntil(ctx, time.Now().Add(keepWarmInterval))
+		SleepUntil(ctx, time.Now().Add(keepWarmInterval))
 	}
 }

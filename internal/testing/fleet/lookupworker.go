@@ -155,6 +155,6 @@ func (w *lookupWorker) recordResult(l *lookup, answer *blocking.Answer, err erro
 		return
 	}
 	if len(report.LookupErrors) < maxErrorSamples {
-		report.LookupErrors = appendSamples(report.LookupErrors, err.Error())
+		report.LookupErrors = AppendSamples(report.LookupErrors, err.Error())
 	}
 }

@@ -45,7 +45,7 @@ type plannedInstance struct{ service, host int }
 
 func newPlan(runID string, instanceCount, hostCount int) *plan {
 	p := &plan{runID: runID, hostCount: hostCount, instances: make([]plannedInstance, instanceCount)}
-	p.serviceStarts = computeServiceStarts(instanceCount)
+	p.serviceStarts = ComputeServiceStarts(instanceCount, max(1, instanceCount/meanServiceSize))
 	for service := range len(p.serviceStarts) - 1 {
 		p.serviceNames = append(p.serviceNames, p.getPrefix()+strconv.Itoa(service))
 		for i := p.serviceStarts[service]; i < p.serviceStarts[service+1]; i++ {
@@ -59,9 +59,9 @@ func newPlan(runID string, instanceCount, hostCount int) *plan {
 	return p
 }
 
-// computeServiceStarts gives each service one instance and a Zipf share of the others.
-func computeServiceStarts(instanceCount int) []int {
-	serviceCount := max(1, instanceCount/meanServiceSize)
+// ComputeServiceStarts gives each service one instance and a Zipf share of the others. It returns the first instance
+// of each service, and then instanceCount.
+func ComputeServiceStarts(instanceCount, serviceCount int) []int {
 	cumulativeWeights := make([]float64, serviceCount+1)
 	for rank := 1; rank <= serviceCount; rank++ {
 		cumulativeWeights[rank] = cumulativeWeights[rank-1] + math.Pow(float64(rank), -serviceSizeExponent)

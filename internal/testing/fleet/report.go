@@ -105,26 +105,36 @@ type Histograms struct {
 	Change     Histogram `json:"change"`
 }
 
-// An outcome is the result of one request. Its times are relative to the start.
-type outcome struct {
-	scheduled, ended time.Duration
-	err              error
+// An Outcome is the result of one request. Its times are relative to the start.
+type Outcome struct {
+	Scheduled, Ended time.Duration
+	// Failure is the text of the error, or empty for a verified request.
+	Failure string
 }
 
 func newReport(runID string) *Report { return &Report{RunID: runID, Histograms: new(Histograms)} }
 
-func summarizeOutcomes(runID string, outcomes []outcome) *Report {
+// DescribeFailure returns the Outcome.Failure for err, which may be nil.
+func DescribeFailure(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
+// SummarizeOutcomes returns the counts, the latencies and the longest stall of outcomes.
+func SummarizeOutcomes(runID string, outcomes []Outcome) *Report {
 	r := newReport(runID)
 	for _, o := range outcomes {
-		second := r.getSecond(o.ended)
-		r.Seconds = max(r.Seconds, o.ended.Seconds())
-		if o.err != nil {
+		second := r.getSecond(o.Ended)
+		r.Seconds = max(r.Seconds, o.Ended.Seconds())
+		if o.Failure != "" {
 			r.Failed++
 			second.Failed++
-			r.Errors = appendSamples(r.Errors, o.err.Error())
+			r.Errors = AppendSamples(r.Errors, o.Failure)
 			continue
 		}
-		latency := o.ended - o.scheduled
+		latency := o.Ended - o.Scheduled
 		r.Verified++
 		second.Verified++
 		r.Max, second.Max = max(r.Max, toMilliseconds(latency)), max(second.Max, toMilliseconds(latency))
@@ -135,13 +145,13 @@ func summarizeOutcomes(runID string, outcomes []outcome) *Report {
 	return r
 }
 
-func computeMaxStall(outcomes []outcome) time.Duration {
-	outcomes = slices.SortedFunc(slices.Values(outcomes), func(a, b outcome) int { return cmp.Compare(a.ended, b.ended) })
+func computeMaxStall(outcomes []Outcome) time.Duration {
+	outcomes = slices.SortedFunc(slices.Values(outcomes), func(a, b Outcome) int { return cmp.Compare(a.Ended, b.Ended) })
 	// outstandingSince[i] is the earliest start among the requests that end no sooner than request i.
 	outstandingSince := make([]time.Duration, len(outcomes))
 	earliest := time.Duration(math.MaxInt64)
 	for i, o := range slices.Backward(outcomes) {
-		earliest = min(earliest, o.scheduled)
+		earliest = min(earliest, o.Scheduled)
 		outstandingSince[i] = earliest
 	}
 	var maxStall, stallStart, previousEnd time.Duration
@@ -149,9 +159,9 @@ func computeMaxStall(outcomes []outcome) time.Duration {
 		if outstandingSince[i] > previousEnd {
 			stallStart = outstandingSince[i]
 		}
-		maxStall, previousEnd = max(maxStall, o.ended-stallStart), o.ended
-		if o.err == nil {
-			stallStart = o.ended
+		maxStall, previousEnd = max(maxStall, o.Ended-stallStart), o.Ended
+		if o.Failure == "" {
+			stallStart = o.Ended
 		}
 	}
 	return maxStall
@@ -192,8 +202,8 @@ func (r *Report) add(other *Report) {
 	addStats(&r.Stats, other.Stats, 1)
 	r.CPUSeconds += other.CPUSeconds
 	r.Seconds, r.Max, r.MaxStall = max(r.Seconds, other.Seconds), max(r.Max, other.Max), max(r.MaxStall, other.MaxStall)
-	r.Errors = appendSamples(r.Errors, other.Errors...)
-	r.LookupErrors = appendSamples(r.LookupErrors, other.LookupErrors...)
+	r.Errors = AppendSamples(r.Errors, other.Errors...)
+	r.LookupErrors = AppendSamples(r.LookupErrors, other.LookupErrors...)
 	for i, source := range other.Timeline {
 		second := r.getSecond(time.Duration(i) * time.Second)
 		second.Verified += source.Verified
@@ -270,7 +280,8 @@ func (r *Report) getSecond(elapsed time.Duration) *Second {
 	return &r.Timeline[index]
 }
 
-func appendSamples(samples []string, messages ...string) []string {
+// AppendSamples appends each of messages that is new, up to a small limit.
+func AppendSamples(samples []string, messages ...string) []string {
 	for _, message := range messages {
 		if len(samples) < maxErrorSamples && !slices.Contains(samples, message) {
 			samples = append(samples, message)

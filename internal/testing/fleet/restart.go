@@ -92,7 +92,7 @@ func (s *storm) computeRestartTime(rack int) time.Duration {
 func (s *storm) populateFleet(ctx context.Context) error {
 	fmt.Fprintf(s.Progress, "starting %d instances\n", len(s.positions))
 	s.running = make([]confirmation, len(s.positions))
-	return runConcurrently(ctx, len(s.positions), populateConcurrency, func(ctx context.Context, i int) error {
+	return RunConcurrently(ctx, len(s.positions), populateConcurrency, func(ctx context.Context, i int) error {
 		ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
 		defer cancel()
 		instance := s.plan.order[s.positions[i]]

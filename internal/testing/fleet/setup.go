@@ -83,7 +83,7 @@ func (s *storm) setUpHosts(ctx context.Context) error {
 		return nil
 	}
 	fmt.Fprintf(s.Progress, "enrolling %d hosts\n", len(s.hosts))
-	return runConcurrently(ctx, len(s.hosts), setupConcurrency, func(ctx context.Context, i int) error {
+	return RunConcurrently(ctx, len(s.hosts), setupConcurrency, func(ctx context.Context, i int) error {
 		ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
 		defer cancel()
 		name := s.plan.getPrefix() + "h" + strconv.Itoa(s.hosts[i].number)
@@ -130,11 +130,11 @@ func (s *storm) createToken(ctx context.Context, admin *blocking.Client) (*clien
 		Services: []string{s.plan.getPrefix() + "*"}, Networks: []string{endpointNetwork},
 		MaxInstances: instancesPerHost, OperationsPerMinute: min(60*instancesPerHost, math.MaxInt32),
 	}}
-	return createGroupToken(ctx, admin, s.AdminKeys, s.HostCount, group)
+	return CreateGroupToken(ctx, admin, s.AdminKeys, s.HostCount, group)
 }
 
-// createGroupToken creates group, and a token with which hostCount hosts can join it.
-func createGroupToken(ctx context.Context, admin *blocking.Client, adminKeys []ed25519.PrivateKey, hostCount int, group *schema.SetGroup) (*client.Token, error) {
+// CreateGroupToken creates group, and a token with which hostCount hosts can join it.
+func CreateGroupToken(ctx context.Context, admin *blocking.Client, adminKeys []ed25519.PrivateKey, hostCount int, group *schema.SetGroup) (*client.Token, error) {
 	if _, err := admin.Execute(ctx, group, adminKeys[0], adminKeys[1:]...); err != nil {
 		return nil, fmt.Errorf("create group %s: %w", group.Group, err)
 	}
@@ -159,7 +159,7 @@ func (s *storm) generateLeafKeys(ctx context.Context) error {
 	}
 	fmt.Fprintf(s.Progress, "run %s: generating %d leaf keys\n", s.RunID, keyCount)
 	s.leafKeys = make([]crypto.PublicKey, keyCount)
-	return runConcurrently(ctx, keyCount, runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
+	return RunConcurrently(ctx, keyCount, runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
 		key, err := client.GenerateKey(s.KeyType)
 		if err == nil {
 			s.leafKeys[i] = key.Public()
@@ -180,8 +180,8 @@ func checkDescriptorLimit(hostCount int) error {
 	return nil
 }
 
-// runConcurrently calls task for 0 to count-1, at most limit at a time, until one fails.
-func runConcurrently(ctx context.Context, count, limit int, task func(context.Context, int) error) error {
+// RunConcurrently calls task for 0 to count-1, at most limit at a time, until one fails.
+func RunConcurrently(ctx context.Context, count, limit int, task func(context.Context, int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(limit)
 	for i := 0; i < count && groupCtx.Err() == nil; i++ {

@@ -100,7 +100,7 @@ func (s *storm) run(ctx context.Context, lookups lookupLoad) (*Report, error) {
 	}
 	stopHostileHosts := s.hostileHosts.Start(ctx, addresses)
 	outcomes := s.issueAll(ctx, lookups)
-	sleepUntil(ctx, s.start.Add(s.MinDuration))
+	SleepUntil(ctx, s.start.Add(s.MinDuration))
 	report, err := lookups.finish()
 	hostileCounts, hostileErr := stopHostileHosts()
 	if err := errors.Join(err, hostileErr); err != nil {
@@ -108,7 +108,7 @@ func (s *storm) run(ctx context.Context, lookups lookupLoad) (*Report, error) {
 	}
 	report.Hostile = hostileCounts
 	addUsage(report)
-	report.add(summarizeOutcomes(s.RunID, outcomes))
+	report.add(SummarizeOutcomes(s.RunID, outcomes))
 	return report, nil
 }
 
@@ -159,7 +159,7 @@ func (s *storm) waitForStart(ctx context.Context) error {
 			return fmt.Errorf("setup ended %v after --start-at: choose a later time", -delay.Round(time.Millisecond))
 		}
 		s.start = s.start.Add(delay)
-		sleepUntil(ctx, s.start)
+		SleepUntil(ctx, s.start)
 	}
 	fmt.Fprintf(s.Progress, "starting %d requests\n", len(s.positions))
 	return ctx.Err()
@@ -174,8 +174,8 @@ func (s *storm) computeStartTime(requestCount int) time.Duration {
 }
 
 // issueAll starts each request at its scheduled time, whatever has become of the earlier ones.
-func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
-	outcomes := make([]outcome, len(s.positions))
+func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []Outcome {
+	outcomes := make([]Outcome, len(s.positions))
 	// Each host has its own parent context, because a parent has one mutex for all its children.
 	hostContexts := make([]context.Context, len(s.hosts))
 	for i := range hostContexts {
@@ -188,23 +188,23 @@ func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []outcome {
 		result, instance := &outcomes[i], s.plan.order[position]
 		hostIndex := s.findHostIndex(instance)
 		h := s.hosts[hostIndex]
-		result.scheduled = s.computeStartTime(position)
+		result.Scheduled = s.computeStartTime(position)
 		if h.successor != nil {
-			result.scheduled = h.restartTime
+			result.Scheduled = h.restartTime
 		}
 		if s.Rate > 0 {
-			sleepUntil(ctx, s.start.Add(result.scheduled))
+			SleepUntil(ctx, s.start.Add(result.Scheduled))
 		} else if i%launchBatchSize == 0 {
 			runtime.Gosched()
 		}
 		requests.Go(func() {
 			h.restartOnce()
-			ctx, cancel := context.WithDeadline(hostContexts[hostIndex], s.start.Add(result.scheduled+s.Timeout))
+			ctx, cancel := context.WithDeadline(hostContexts[hostIndex], s.start.Add(result.Scheduled+s.Timeout))
 			defer cancel()
 			certificate, err := s.plan.issueCertificate(ctx, h.getClient(), instance, s.getRequestedAddress(instance), s.leafKeys[i%len(s.leafKeys)])
-			result.ended, result.err = time.Since(s.start), err
+			result.Ended, result.Failure = time.Since(s.start), DescribeFailure(err)
 			if err == nil {
-				confirmed := newConfirmation(instance, certificate, result.ended)
+				confirmed := newConfirmation(instance, certificate, result.Ended)
 				confirmed.IsMoved = s.isMoved(instance)
 				lookups.confirm(confirmed)
 			}
@@ -235,7 +235,8 @@ func (s *storm) closeHosts() {
 	}
 }
 
-func sleepUntil(ctx context.Context, deadline time.Time) {
+// SleepUntil returns at deadline, or when ctx ends.
+func SleepUntil(ctx context.Context, deadline time.Time) {
 	if delay := time.Until(deadline); delay > 0 {
 		select {
 		case <-time.After(delay):

@@ -29,7 +29,7 @@ type phaseSummary struct {
 	lookupCounts
 	// hostCount is the number of hosts that recorded the first second of the phase.
 	hostCount          int
-	outcomes           []outcome
+	outcomes           []Outcome
 	lookup, lookupCall Histogram
 	agentPeakKiB       int64
 	// For the agents that started in the phase: their number, the time that each took to deliver all
@@ -108,7 +108,7 @@ func (s *Summary) addRequests(requests [][2]int64, err error) {
 		scheduled, latency := min(max(0, fromMicroseconds(request[0])), s.schedule.getEnd()-1), fromMicroseconds(request[1])
 		index, second := s.schedule.findTime(scheduled), &s.seconds[scheduled/time.Second]
 		scheduled -= s.schedule[index].start
-		s.phases[index].outcomes = append(s.phases[index].outcomes, outcome{scheduled, scheduled + min(latency, 2*hostRequestTimeout), err})
+		s.phases[index].outcomes = append(s.phases[index].outcomes, Outcome{scheduled, scheduled + min(latency, 2*hostRequestTimeout), DescribeFailure(err)})
 		second.latencies = append(second.latencies, latency)
 	}
 }
@@ -173,7 +173,7 @@ func (s *Summary) Err() error {
 		if result.maxStaleness > names.MaxStaleness {
 			problems = append(problems, fmt.Errorf("phase %q: an answer was %v behind a change, expected at most %v", name, result.maxStaleness, names.MaxStaleness))
 		}
-		verified, expected := summarizeOutcomes("", phase.outcomes).Verified, s.countScheduledRequests(i)
+		verified, expected := SummarizeOutcomes("", phase.outcomes).Verified, s.countScheduledRequests(i)
 		if s.schedule[i].Interrupted {
 			expected = len(phase.outcomes)
 		}

@@ -17,7 +17,7 @@ const maxPrintedErrors = 10
 func (s *Summary) WriteText(w io.Writer) {
 	writeHeader(w, "Requests", "Scheduled", "Verified", "Failed", "Last at (s)", "p50 (ms)", "p99 (ms)", "p99.9 (ms)", "Max (ms)", "Longest stall (ms)")
 	for i, phase := range s.schedule {
-		if r, count := summarizeOutcomes("", s.phases[i].outcomes), s.countScheduledRequests(i); count > 0 {
+		if r, count := SummarizeOutcomes("", s.phases[i].outcomes), s.countScheduledRequests(i); count > 0 {
 			fmt.Fprintf(w, "| %s | %d | %d | %d | %.1f | %.0f | %.0f | %.0f | %.0f | %.0f |\n", phase.Name, count, r.Verified, r.Failed, r.Seconds, r.P50, r.P99, r.P999, r.Max, r.MaxStall)
 		}
 	}

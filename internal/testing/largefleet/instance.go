@@ -1,0 +1,116 @@
+package largefleet
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/reconcile"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/schema"
+)
+
+var errOvertaken = errors.New("the instance's next event came before its certificate")
+
+// An instance is what a host.Identity is to an agent, with the plan in place of its timers. It implements reconcile.Owner.
+type instance struct {
+	number int32
+	// serial is that of the latest certificate, or 0.
+	serial int64
+	// request is nil while none is pending.
+	request *sched.Scope
+	// removal lasts from the stop until the receipt of the endpoint's removal.
+	removal *sched.Scope
+}
+
+func (i *instance) IsIssueDue() bool { return i.request != nil }
+
+func (*instance) SetEndpointError(error) {}
+
+func (i *instance) cancelRequest() {
+	if i.request != nil {
+		i.request.Cancel(errOvertaken)
+	}
+}
+
+func (s *shard) startInstance(e event) {
+	h, name, started := s.getHost(e.instance), s.getName(e.instance), &instance{number: e.instance}
+	s.running[e.instance] = started
+	h.Endpoints.Hold(name, started)
+	h.Endpoints.SetEndpoint(name, &reconcile.Endpoint{Address: getAddress(e.instance).String()})
+	s.requestCertificate(started, e)
+}
+
+// requestCertificate retries until the timeout, which counts from the scheduled start of e.
+func (s *shard) requestCertificate(i *instance, e event) {
+	i.cancelRequest()
+	timeout := requestTimeout
+	if s.phase.Kind == overloadPhase && e.kind != quietRenewalEvent {
+		timeout = overloadTimeout
+	}
+	h, finish := s.getHost(i.number), s.beginOperation()
+	scope := h.Lifetime.WithTimeout(e.at + timeout - s.getElapsed())
+	issue := &schema.Issue{Name: s.getName(i.number), PublicKeyInfo: s.leafKeys[h.Random.IntN(len(s.leafKeys))], AcceptsTerms: true}
+	i.request = scope
+	var handleResult func(*renewal.Certificate, error)
+	handleResult = func(certificate *renewal.Certificate, err error) {
+		if err != nil && scope.Err() == nil {
+			s.result.Retries.add(err)
+			scope.Sleep(env.MinRetryDelay, func() { h.RenewCertificate(scope, issue, handleResult) })
+			return
+		}
+		if scope.Close(); i.request == scope {
+			i.request = nil
+		}
+		if err == nil {
+			err = s.recordCertificate(i, issue.Name, certificate)
+		}
+		outcomes := &s.result.Requests
+		if e.kind == quietRenewalEvent {
+			outcomes = &s.result.QuietRequests
+		}
+		*outcomes = append(*outcomes, s.newOutcome(e.at, err))
+		finish()
+	}
+	h.RenewCertificate(scope, issue, handleResult)
+}
+
+// recordCertificate relies on the host for the certificate's signature and receipt, and checks its name.
+func (s *shard) recordCertificate(i *instance, expected schema.InstanceName, certificate *renewal.Certificate) error {
+	if name, err := renewal.ParseInstanceName(certificate.Leaf); err != nil || name != expected {
+		return fmt.Errorf("certificate %d names %q, expected %s", certificate.Receipt.Index, certificate.Leaf.DNSNames, expected)
+	}
+	i.serial = certificate.Receipt.Index
+	if row := &s.rows[i.number]; row.startIndex.CompareAndSwap(0, i.serial) {
+		row.startedAt.Store(time.Now().UnixNano())
+	}
+	return nil
+}
+
+func (s *shard) stopInstance(e event) {
+	h, name, stopped, finish := s.getHost(e.instance), s.getName(e.instance), s.running[e.instance], s.beginOperation()
+	stopped.removal = h.Lifetime.WithTimeout(requestTimeout)
+	stopped.removal.OnCancel(func() {
+		var err error
+		if s.rows[e.instance].stopIndex.Load() == stopRequested {
+			err = fmt.Errorf("remove %s: %w", name, stopped.removal.Err())
+		}
+		delete(s.running, e.instance)
+		s.result.Stops = append(s.result.Stops, s.newOutcome(e.at, err))
+		finish()
+	})
+	s.rows[e.instance].stopIndex.Store(stopRequested)
+	stopped.cancelRequest()
+	h.Endpoints.Unhold(name, stopped)
+	h.Endpoints.Release(name)
+}
+
+func (s *shard) observeRemoval(name schema.InstanceName, receipt *schema.Receipt) {
+	number, _ := s.findInstance(name)
+	if stopped := s.running[number]; stopped != nil && stopped.removal != nil {
+		s.rows[number].stopIndex.Store(receipt.Index)
+		stopped.removal.Close()
+	}
+}

@@ -1,0 +1,199 @@
+package largefleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lomafreight/septet/internal/testing/fleet"
+)
+
+// The targets that do not depend on the phase.
+const (
+	// maxLag bounds the p99 of the generator's own delay, which is part of every latency.
+	maxLag = 25 * time.Millisecond
+	// maxOverloadLag applies instead where callers wait for seconds.
+	maxOverloadLag      = overloadTimeout / 20
+	maxStall            = time.Second
+	maxRefusedShare     = 0.0001
+	maxChangeDelay      = 1500 * time.Millisecond
+	maxSocketCount      = 500
+	maxRemovalDelay     = 30 * time.Second
+	maxListingDelay     = 5 * time.Second
+	maxQuietLatency     = 2 * time.Second
+	minAwaitedShare     = 0.9
+	minHostsPerRelayCPU = 2500
+
+	maxErrorLength = 200
+)
+
+// A report is the result of a phase.
+type report struct {
+	*Options
+	phase phase
+	shardResult
+	usage  usage
+	census censusResult
+	// commitCount counts the entries of an overload.
+	commitCount int64
+
+	requests, quietRequests, stops, revocations, caches *fleet.Report
+	// parts and verdicts are filled by writeText.
+	parts, verdicts []string
+}
+
+func (r *report) summarize() {
+	r.requests, r.quietRequests, r.caches = fleet.SummarizeOutcomes("", r.Requests), fleet.SummarizeOutcomes("", r.QuietRequests), fleet.SummarizeOutcomes("", r.Caches)
+	r.stops, r.revocations = fleet.SummarizeOutcomes("", r.Stops), fleet.SummarizeOutcomes("", r.Revocations)
+}
+
+func (r *report) countMarkedHosts() int64 {
+	if r.phase.Kind == startPhase || r.phase.Kind == restartPhase {
+		return max(0, r.OpenCount-int64(r.HostCount))
+	}
+	return r.OpenCount
+}
+
+// getFault returns an error unless every answer was right, and every request that had time enough has succeeded.
+func (r *report) getFault() error {
+	failedCount := r.quietRequests.Failed + r.stops.Failed + r.revocations.Failed + r.caches.Failed
+	if r.phase.Kind != overloadPhase {
+		failedCount += r.requests.Failed
+	}
+	if wrongCount := r.Wrong.Count + r.census.wrong.Count; failedCount > 0 || wrongCount > 0 {
+		return fmt.Errorf("phase %s: %d requests failed and %d answers were wrong", r.phase.Name, failedCount, wrongCount)
+	}
+	if r.census.err != nil {
+		return errors.New("phase " + r.phase.Name + " has no census")
+	}
+	return nil
+}
+
+func (r *report) addPart(format string, arguments ...any) {
+	r.parts = append(r.parts, fmt.Sprintf(format, arguments...))
+}
+
+func (r *report) addVerdict(name string, isMet bool) {
+	if isMet {
+		r.verdicts = append(r.verdicts, name+" met")
+	} else {
+		r.verdicts = append(r.verdicts, name+" MISSED")
+	}
+}
+
+func toDuration(milliseconds float64) time.Duration {
+	return time.Duration(milliseconds * float64(time.Millisecond))
+}
+
+// writeText writes a few lines. Latencies are in milliseconds.
+func (r *report) writeText(w io.Writer) {
+	if r.phase.Kind == enrolPhase || r.phase.Kind == cachePhase {
+		fmt.Fprintf(w, "%s: %.1f s\n", r.phase.Name, max(r.requests.Seconds, r.caches.Seconds))
+	} else {
+		r.describeRequests()
+		r.describeLookups()
+		r.describeUsage()
+		if lag := r.Lag.ComputeQuantile(0.99); lag > maxLag && (r.phase.Kind != overloadPhase || lag > maxOverloadLag) {
+			r.verdicts = []string{"DISCARDED: the generator lagged"}
+		}
+		if len(r.verdicts) > 0 {
+			r.addPart("=> %s", strings.Join(r.verdicts, ", "))
+		}
+		fmt.Fprintf(w, "%s: %s\n", r.phase.Name, strings.Join(r.parts, "; "))
+	}
+	r.writeProblems(w)
+}
+
+func (r *report) describeRequests() {
+	requests, goal := r.requests, r.phase.Targets[0]
+	if r.phase.HasFaults {
+		goal = r.phase.Targets[1]
+	}
+	isMet := requests.Failed == 0
+	if r.phase.Duration == 0 {
+		seconds := max(requests.Seconds, r.caches.Seconds)
+		r.addPart("%d in %.1f s, p50 %.0f, stall %.0f", requests.Verified, seconds, requests.P50, requests.MaxStall)
+		isMet = isMet && toDuration(1000*seconds) <= goal.Limit
+	} else {
+		r.addPart("%d p50 %.0f p99 %.0f p99.9 %.0f stall %.0f lag %d", requests.Verified, requests.P50, requests.P99, requests.P999, requests.MaxStall, r.Lag.ComputeQuantile(0.99).Milliseconds())
+		isMet = isMet && toDuration(requests.P99) <= goal.Limit && (goal.Name != "H1" || toDuration(requests.MaxStall) < maxStall)
+	}
+	if goal.Name != "" {
+		r.addVerdict(goal.Name, isMet)
+	}
+	if len(r.Stops) > 0 {
+		r.addPart("stop p99 %.0f", r.stops.P99)
+	}
+	if r.phase.Kind == overloadPhase {
+		share := float64(requests.Verified+r.quietRequests.Verified) / float64(max(1, r.commitCount))
+		r.addPart("offered %.0f/s, %.1f%% of %d commits awaited; quiet p99 %.0f max %.0f", r.phase.RenewalRate, 100*share, r.commitCount, r.quietRequests.P99, r.quietRequests.Max)
+		r.addVerdict("H10", share >= minAwaitedShare && r.quietRequests.Failed == 0 && toDuration(r.quietRequests.Max) <= maxQuietLatency)
+	}
+	if len(r.Revocations) > 0 {
+		latest := r.Listings.Delays.ComputeQuantile(1)
+		r.addPart("%d revoked, p99 %.0f; in a CRL p99 %d max %d, %d unseen; %d B each", r.revocations.Verified, r.revocations.P99,
+			r.Listings.Delays.ComputeQuantile(0.99).Milliseconds(), latest.Milliseconds(), r.Listings.UnseenCount, r.LiveHeap/max(1, r.Listings.Count))
+		r.addVerdict("H7 delay", r.Listings.Count > 0 && r.Listings.UnseenCount == 0 && latest+toDuration(r.revocations.Max) <= maxListingDelay)
+	}
+}
+
+func (r *report) describeLookups() {
+	if count := r.CorrectCount + r.Refused.Count + r.Wrong.Count; count > 0 {
+		r.addPart("refused %d of %d", r.Refused.Count, count)
+		r.addVerdict("H3", float64(r.Refused.Count) <= maxRefusedShare*float64(count))
+	}
+	if delay := r.Changes.Delays.ComputeQuantile(0.99); r.Changes.Count > 0 {
+		r.addPart("change p99 %d", delay.Milliseconds())
+		r.addVerdict("H4", delay <= maxChangeDelay)
+	}
+	if r.phase.Kind == regionLossPhase {
+		delay := r.LostSeenAt - faultDelay
+		r.addPart("last in DNS at %.1f s, %d endpoints left", delay.Seconds(), r.census.lostCount)
+		r.addVerdict("H6 DNS", r.CorrectCount > 0 && delay <= maxRemovalDelay && r.census == censusResult{} && r.Wrong.Count == 0 && r.countMarkedHosts() == 0)
+	}
+}
+
+func (r *report) describeUsage() {
+	u := &r.usage
+	getCores := func(processorTime time.Duration) float64 { return processorTime.Seconds() / u.elapsed.Seconds() }
+	toGigabytes := func(byteCount int64) float64 { return float64(byteCount) / 1e9 }
+	busiest := slices.Max(u.replicas.times)
+	r.addPart("replica %.2f cores (%.1f s, mean %.1f s) %.1f GB %d sockets", getCores(busiest), busiest.Seconds(), u.replicas.sumTimes().Seconds()/float64(len(u.replicas.times)), toGigabytes(u.replicas.peakBytes), u.socketCount)
+	if r.RelayCount > 0 {
+		r.addPart("relays %.1f cores %.1f GB", getCores(u.relays.sumTimes()), toGigabytes(u.relays.residentBytes))
+		if u.socketCount > maxSocketCount {
+			r.addVerdict("H5 connections", false)
+		}
+	}
+	if r.HasDedicatedRelay && r.phase.ChurnRate > 0 {
+		hostsPerCore := float64(r.ResolverCount) / getCores(u.relays.times[0])
+		r.addPart("%.0f resolving hosts per relay core", hostsPerCore)
+		r.addVerdict("H11", hostsPerCore >= minHostsPerRelayCPU)
+	}
+	r.addPart("hosts %.1f cores %.1f GB", getCores(u.shards.sumTimes()), toGigabytes(u.shards.residentBytes))
+	r.addPart("dials %d relay %d replica %d UDP, %d hedges", r.Dials.Relay, r.Dials.Replica, r.Dials.Datagram, r.HedgeCount)
+}
+
+func (r *report) writeProblems(w io.Writer) {
+	writeProblem := func(count int64, description, example string) {
+		if count > 0 {
+			fmt.Fprintf(w, "  %d %s: %.*s\n", count, description, maxErrorLength, example)
+		}
+	}
+	for _, outcomes := range []*fleet.Report{r.requests, r.quietRequests, r.stops, r.revocations, r.caches} {
+		writeProblem(outcomes.Failed, "failed", cmp.Or(outcomes.Errors...))
+	}
+	writeProblem(r.Retries.Count, "retries", r.Retries.First)
+	writeProblem(r.Refused.Count, "lookups refused", r.Refused.First)
+	writeProblem(r.Wrong.Count, "WRONG answers", r.Wrong.First)
+	writeProblem(r.census.wrong.Count, "WRONG services in the census", r.census.wrong.First)
+	writeProblem(r.Changes.UnseenCount, "changes", "not seen on another host")
+	writeProblem(r.countMarkedHosts(), "live hosts", "opened another incarnation")
+	if r.census.err != nil {
+		writeProblem(1, "failed", r.census.err.Error())
+	}
+}

@@ -1,0 +1,87 @@
+package largefleet
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/testing/fleet"
+)
+
+// A shardResult is what one shard, or several together, have recorded in a phase.
+type shardResult struct {
+	// Requests are for certificates, or for enrolments. Caches has one outcome for each resolver that fills its cache.
+	Requests, QuietRequests, Stops, Revocations, Caches []fleet.Outcome
+	// Retries counts the failed attempts of requests.
+	Retries errorTally
+	// Lag holds the time from the scheduled start of each event to its actual one.
+	Lag fleet.Histogram
+
+	CorrectCount   int64
+	Refused, Wrong errorTally
+	// LostSeenAt is the time of the last answer with an endpoint in the lost datacenter.
+	LostSeenAt time.Duration
+	// Changes times starts, and Listings revocations, from their receipts to other hosts.
+	Changes, Listings delayTally
+
+	// OpenCount counts the incarnations that were opened. After the start, each follows a mark.
+	OpenCount  int64
+	HedgeCount int64
+	Dials      dialSummary
+	// LiveHeap is measured only after revocations.
+	LiveHeap int64
+}
+
+// An errorTally counts errors, and keeps the text of the first.
+type errorTally struct {
+	Count int64
+	First string
+}
+
+func (t *errorTally) add(err error) {
+	if t.Count++; t.First == "" {
+		t.First = err.Error()
+	}
+}
+
+func (t *errorTally) merge(other errorTally) {
+	if t.Count += other.Count; t.First == "" {
+		t.First = other.First
+	}
+}
+
+// A delayTally times how soon changes are seen.
+type delayTally struct {
+	Delays             fleet.Histogram
+	Count, UnseenCount int64
+}
+
+// record counts a change whose seenAt is zero as unseen, with its age.
+func (t *delayTally) record(committedAt, seenAt time.Time) {
+	if t.Count++; seenAt.IsZero() {
+		t.UnseenCount++
+		seenAt = time.Now()
+	}
+	t.Delays.Record(seenAt.Sub(committedAt))
+}
+
+func (t *delayTally) merge(other *delayTally) {
+	t.Delays.Merge(&other.Delays)
+	t.Count += other.Count
+	t.UnseenCount += other.UnseenCount
+}
+
+func (r *shardResult) merge(other *shardResult) {
+	r.Requests, r.QuietRequests = append(r.Requests, other.Requests...), append(r.QuietRequests, other.QuietRequests...)
+	r.Stops, r.Revocations, r.Caches = append(r.Stops, other.Stops...), append(r.Revocations, other.Revocations...), append(r.Caches, other.Caches...)
+	r.Retries.merge(other.Retries)
+	r.Lag.Merge(&other.Lag)
+	r.CorrectCount += other.CorrectCount
+	r.Refused.merge(other.Refused)
+	r.Wrong.merge(other.Wrong)
+	r.LostSeenAt = max(r.LostSeenAt, other.LostSeenAt)
+	r.Changes.merge(&other.Changes)
+	r.Listings.merge(&other.Listings)
+	r.OpenCount += other.OpenCount
+	r.HedgeCount += other.HedgeCount
+	r.Dials = dialSummary{r.Dials.Relay + other.Dials.Relay, r.Dials.Replica + other.Dials.Replica, r.Dials.Datagram + other.Dials.Datagram}
+	r.LiveHeap += other.LiveHeap
+}

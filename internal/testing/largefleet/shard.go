@@ -1,0 +1,273 @@
+package largefleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/testing/sites"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify"
+)
+
+// ShardCommand is the command of septet-fleet that calls RunShard.
+const ShardCommand = "large-shard"
+
+const (
+	// leafKeyCount keys are generated before timing, and the certificates of a shard share them.
+	leafKeyCount = 4096
+	// eventsPerTurn events run before the loop returns to replies and heartbeats.
+	eventsPerTurn = 128
+	pollInterval  = 20 * time.Millisecond
+)
+
+// A shardSetup is the first message to a shard. A phase and then its start time follow for each phase. The shard answers
+// the first with its live heap, and the second with a shardResult.
+type shardSetup struct {
+	Size
+	Index int
+	// History holds the phases that have run, in an earlier process.
+	History     []phase
+	ClockOffset time.Duration
+
+	TablePath string
+	RowCount  int
+	Origin    time.Time
+
+	GenesisHash schema.Hash
+	// Chain and Relays are what a host has stored. ResolverRelays, if any, replace the relays of the hosts with a resolver.
+	Chain          []byte
+	Relays         []peers.Relay
+	ResolverRelays []string
+	AdminKeys      []ed25519.PrivateKey
+	TokenKey       ed25519.PrivateKey
+}
+
+// A shard runs the hosts whose number is Index modulo ShardCount. All but RunShard runs on its loop.
+type shard struct {
+	shardSetup
+	*checker
+	loop      *sched.Loop
+	emulation *sites.Emulation
+	chain     *verify.Chain
+	leafKeys  [][]byte
+	// admin enrols the hosts and revokes certificates. It calls only replicas.
+	admin *host.Host
+	// hosts holds nil before the start.
+	hosts   []*simulatedHost
+	running map[int32]*instance
+	dials   dialCounts
+
+	// The rest belongs to the current phase.
+	phase  phase
+	events []event
+	start  time.Time
+	// isRunning is set from the start of the phase to its result.
+	isRunning bool
+	result    *shardResult
+	// pendingCount counts the operations that the end of the phase waits for.
+	pendingCount int
+	resolvers    resolverLoad
+	revocations  revocationLoad
+}
+
+// RunShard serves the coordinator's messages until input ends.
+func RunShard(ctx context.Context, input io.Reader, output io.Writer) error {
+	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
+	s := &shard{loop: sched.NewLoop(), running: map[int32]*instance{}}
+	if err := decoder.Decode(&s.shardSetup); err != nil {
+		return err
+	}
+	if err := s.initialize(); err != nil {
+		return err
+	}
+	go s.loop.Run(ctx)
+	for {
+		var next phase
+		var start time.Time
+		if err := decoder.Decode(&next); err != nil {
+			return err
+		}
+		if err := s.loop.Call(ctx, func() { s.preparePhase(next) }); err != nil {
+			return err
+		}
+		if err := cmp.Or(encoder.Encode(measureLiveHeap()), decoder.Decode(&start)); err != nil {
+			return err
+		}
+		results := make(chan *shardResult, 1)
+		s.loop.After(time.Until(start), func() { s.runPhase(start, func(result *shardResult) { results <- result }) })
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case result := <-results:
+			if next.RevocationRate > 0 {
+				result.LiveHeap = measureLiveHeap()
+			}
+			if err := encoder.Encode(result); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// measureLiveHeap collects the garbage, so that a phase does not pay for that of the last.
+func measureLiveHeap() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func (s *shard) initialize() (err error) {
+	if s.emulation, err = sites.LoadEmulation(); s.emulation == nil {
+		return cmp.Or(err, errors.New("the process has no emulated network: only the large command starts a shard"))
+	}
+	if s.chain, err = verify.ParseChain(s.Chain, s.GenesisHash); err != nil {
+		return err
+	}
+	shared, err := openTable(s.TablePath, s.RowCount, s.Origin)
+	if err != nil {
+		return err
+	}
+	s.checker, s.result = newChecker(newPlan(s.Size), shared), new(shardResult)
+	for i := range s.History {
+		s.addPhase(&s.History[i])
+	}
+	s.leafKeys = make([][]byte, min(leafKeyCount, s.InstanceCount))
+	for i := range s.leafKeys {
+		key, err := blocking.GenerateKey("")
+		if err != nil {
+			return err
+		}
+		if s.leafKeys[i], err = renewal.EncodePublicKey(key.Public()); err != nil {
+			return err
+		}
+	}
+	s.admin, err = host.New(s.newHostConfig(s.AdminKeys[0], -1))
+	return err
+}
+
+func (s *shard) ownsInstance(number int32) bool {
+	return int(s.instances[number].host)%s.ShardCount == s.Index
+}
+
+func (s *shard) getHost(number int32) *simulatedHost {
+	return s.hosts[int(s.instances[number].host)/s.ShardCount]
+}
+
+func (s *shard) preparePhase(next phase) {
+	s.phase, s.hasLostDatacenter = next, next.Kind == regionLossPhase
+	events := s.addPhase(&next)
+	s.prepareObservations(events)
+	s.prepareRevocations(events)
+	s.events = slices.Clone(slices.DeleteFunc(events, func(e event) bool { return !s.ownsInstance(e.instance) }))
+	if next.Duration == 0 { // A host learns of all its instances together.
+		slices.SortStableFunc(s.events, func(a, b event) int { return cmp.Compare(s.instances[a.instance].host, s.instances[b.instance].host) })
+	}
+}
+
+func (s *shard) runPhase(start time.Time, done func(*shardResult)) {
+	s.start, s.result, s.isRunning = start, new(shardResult), true
+	result, dialsAtStart, hedgesAtStart := s.result, s.dials.read(), s.countHedges()
+	switch s.phase.Kind {
+	case enrolPhase:
+		s.enrolHosts()
+	case startPhase, restartPhase:
+		s.hosts = make([]*simulatedHost, (s.HostCount-s.Index+s.ShardCount-1)/s.ShardCount)
+	case cachePhase:
+		s.fillCaches()
+	default:
+		s.startLookups()
+		s.startObservations()
+	}
+	s.dispatchEvents()
+	var poll func()
+	poll = func() {
+		if s.getElapsed() < s.phase.Duration || len(s.events) > 0 || s.pendingCount > 0 {
+			s.loop.After(pollInterval, poll)
+			return
+		}
+		s.stopLookups()
+		if s.awaitsObservations() || s.awaitsRevocations() {
+			s.loop.After(pollInterval, poll)
+			return
+		}
+		s.finishObservations()
+		s.finishRevocations()
+		result.Dials, result.HedgeCount = s.dials.read().subtract(dialsAtStart), s.countHedges()-hedgesAtStart
+		s.result, s.isRunning = new(shardResult), false // Late callbacks must not modify the result while it is encoded.
+		done(result)
+	}
+	poll()
+}
+
+func (s *shard) getElapsed() time.Duration { return time.Since(s.start) }
+
+// dispatchEvents starts each event at its scheduled time, whatever has become of the earlier ones.
+func (s *shard) dispatchEvents() {
+	for count := 0; len(s.events) > 0; count++ {
+		next := s.events[0]
+		if lag := s.getElapsed() - next.at; lag < 0 {
+			s.loop.After(-lag, s.dispatchEvents)
+			return
+		} else if s.phase.Duration > 0 {
+			s.result.Lag.Record(lag)
+		}
+		s.events = s.events[1:]
+		isLastOfHost := len(s.events) == 0 || s.instances[s.events[0].instance].host != s.instances[next.instance].host
+		if s.handleEvent(next, isLastOfHost); count >= eventsPerTurn && isLastOfHost {
+			s.loop.Post(s.dispatchEvents)
+			return
+		}
+	}
+}
+
+func (s *shard) handleEvent(e event, isLastOfHost bool) {
+	switch e.kind {
+	case startEvent:
+		if s.getHost(e.instance) == nil {
+			s.startHost(s.instances[e.instance].host)
+		}
+		if s.startInstance(e); isLastOfHost {
+			s.getHost(e.instance).Endpoints.MarkComplete()
+		}
+	case stopEvent:
+		s.stopInstance(e)
+	case renewalEvent, quietRenewalEvent:
+		s.requestCertificate(s.running[e.instance], e)
+	case revocationEvent:
+		s.revokeCertificate(e)
+	}
+}
+
+func (s *shard) countHedges() (count int64) {
+	for _, h := range s.hosts {
+		if h != nil {
+			count += h.Peers.GetStats().Hedges
+		}
+	}
+	return count
+}
+
+// beginOperation delays the end of the phase until the first call of its result.
+func (s *shard) beginOperation() (finish func()) {
+	s.pendingCount++
+	isPending := true
+	return func() {
+		if isPending {
+			isPending = false
+			s.pendingCount--
+		}
+	}
+}
