@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/client/hostconfig"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -55,6 +58,23 @@ func TestHostsDiscoverOnlyAGrantedRelay(t *testing.T) {
 		_, err = restarted.Lookup(ctx, "billing")
 		return err
 	})
+
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	cluster.RunSeptet("token", "create", devcluster.HostGroup, "--out", tokenPath).Expect(0)
+	token, err := client.ParseToken(string(testutil.Must(os.ReadFile(tokenPath))))
+	harness.Check(t, err)
+	config.HostKey, config.StateFile = client.GenerateSigningKey(), ""
+	joining, err := client.New(config)
+	harness.Check(t, err)
+	defer joining.Close()
+	_, err = joining.Enroll(harness.NewContext(t), token, "joining")
+	harness.Check(t, err)
+	_, err = joining.Register(harness.NewContext(t), schema.InstanceName{Service: "billing", Instance: "b2"}, "10.0.0.2:443")
+	harness.Check(t, err)
+	if dialCount := joining.Stats().Dials; dialCount != 1 {
+		t.Errorf("a host with only a token has dialled %d times, expected only its relay", dialCount)
+	}
+	waitForRelay(t, cluster, "/metrics", `septet_relay_requests_total{outcome="committed"} [1-9]`)
 
 	harness.Check(t, relay.Stop())
 	answer, err := cluster.OpenClient().LookupAll(harness.NewContext(t), "_relay.dc1")

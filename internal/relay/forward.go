@@ -68,8 +68,9 @@ func (f *forwarder) getStats() ForwardingStats {
 	return stats
 }
 
-func (f *forwarder) isLoaded() bool {
-	return f.window.queuedCount+f.window.runningCount >= maxLightLoad
+// isLoaded ignores the backlog of a few other hosts, so that those cannot take the second path from the rest.
+func (f *forwarder) isLoaded(r *forwardedRequest) bool {
+	return f.window.getLoad(r.account) >= maxLightLoad
 }
 
 func (r *forwardedRequest) getCharge() int { return len(r.message.Request) + requestOverhead }
@@ -84,7 +85,7 @@ func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 	switch {
 	case session.requests[c.CallID] != nil:
 		c.Refuse(schema.Refuse(schema.Malformed, "call %d is still pending", c.CallID))
-	case message.IsHedge && f.isLoaded():
+	case message.IsHedge && f.isLoaded(r):
 		f.stats.Declined++
 		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay takes no hedge with %d requests in progress", maxLightLoad))
 	case !f.backlog.Reserve(r.account, r.getCharge(), maxBacklogBytes):
@@ -110,7 +111,7 @@ func (f *forwarder) cancelRequest(r *forwardedRequest) {
 	switch request, err := schema.ParseRequest(r.message.Request); {
 	case err == nil && request.Operation.Priority() != schema.PriorityService:
 		r.scope.After(removalTimeout, func() { f.abortRequest(r) })
-	case r.job.isQueued() || f.isLoaded():
+	case r.job.isQueued() || f.isLoaded(r):
 		f.abortRequest(r)
 	default:
 		r.scope.After(cancellationDelay, r.scope.Close)

@@ -21,13 +21,17 @@ type fairWindow[T any] struct {
 	// turns holds each *windowAccount with a queued job, except for those that await the end of one of their own.
 	turns                     list.List
 	queuedCount, runningCount int
-	filling                   sched.DeferredCall
+	// sharedLoad counts the jobs, up to maxJobsPerTurn of each account.
+	sharedLoad int
+	filling    sched.DeferredCall
 }
 
 type windowAccount struct {
 	name         string
 	queued       list.List
 	runningCount int
+	// load is its part of sharedLoad.
+	load int
 	// turn is nil unless the account is in turns.
 	turn *list.Element
 }
@@ -43,6 +47,14 @@ func (j *job[T]) isQueued() bool { return j.element != nil }
 
 func newFairWindow[T any](scheduler sched.Scheduler, capacity int, start func(*job[T])) *fairWindow[T] {
 	return &fairWindow[T]{scheduler: scheduler, capacity: capacity, start: start, accounts: map[string]*windowAccount{}}
+}
+
+// getLoad returns the number of jobs that delay one of the account: all its own, and a turn's worth of each other account's.
+func (w *fairWindow[T]) getLoad(accountName string) int {
+	if account := w.accounts[accountName]; account != nil {
+		return w.sharedLoad - account.load + account.queued.Len() + account.runningCount
+	}
+	return w.sharedLoad
 }
 
 // addJob queues value. It starts after the callbacks that are already queued, at the earliest.
@@ -84,7 +96,8 @@ func (w *fairWindow[T]) updateAccount(account *windowAccount) {
 		w.turns.Remove(account.turn)
 		account.turn = nil
 	}
-	if account.queued.Len()+account.runningCount == 0 {
+	load := min(account.queued.Len()+account.runningCount, maxJobsPerTurn)
+	if w.sharedLoad, account.load = w.sharedLoad+load-account.load, load; load == 0 {
 		delete(w.accounts, account.name)
 	}
 	if w.turns.Len() > 0 && w.runningCount < w.capacity {

@@ -21,6 +21,9 @@ func TestOneAccountLeavesHalfOfTheWindow(t *testing.T) {
 	if countByAccount["flooding"] != 50 || countByAccount["quiet"] != 1 {
 		t.Errorf("started jobs are %v, expected 50 and 1", countByAccount)
 	}
+	if quiet, flooding := window.getLoad("quiet"), window.getLoad("flooding"); quiet != maxJobsPerTurn+1 || flooding != 1001 {
+		t.Errorf("loads are %d and %d, expected %d and 1001", quiet, flooding, maxJobsPerTurn+1)
+	}
 }
 
 func TestWindowStartsEachJobOnceAndInItsAccountsOrder(t *testing.T) {
@@ -57,7 +60,7 @@ func TestWindowStartsEachJobOnceAndInItsAccountsOrder(t *testing.T) {
 			t.Fatalf("the window counts %d and %d jobs, expected %d queued and %d running", window.queuedCount, window.runningCount, len(queued), len(running))
 		}
 	}
-	if len(window.accounts)+window.turns.Len() > 0 {
+	if len(window.accounts)+window.turns.Len()+window.sharedLoad != 0 {
 		t.Errorf("%d accounts and %d turns remain, expected none", len(window.accounts), window.turns.Len())
 	}
 }

@@ -20,6 +20,11 @@ var mutants = []mutant{
 		"internal/testing/sim", "Twins",
 	},
 	{
+		"a relay's word for a rejection", "internal/host/peers/signedrefusal.go",
+		"case !signed.IsSignedBy(member, genesis, request):", "case member == nil:",
+		"internal/testing/sim", "AllRelaysLie/forge-refusals",
+	},
+	{
 		"cosign before decision", "internal/replica/ordering/consensus.go",
 		"range ready.Decisions {", "range ready.Accepted {",
 		"internal/testing/liar", "EachBehaviour/equivocate",
