@@ -16,54 +16,59 @@ import (
 var (
 	hostCount        = flag.Int("hosts", 1000, "number of hosts in BenchmarkStorm")
 	stormBatchLength = flag.Int("batch", 600, "requests per batch in BenchmarkStorm")
+	hasIncarnations  = flag.Bool("incarnations", false, "whether the requests of BenchmarkStorm belong to a process, as an agent's do")
 )
 
-// BenchmarkStorm times the first issuance of every instance, in random order, without the
-// stateless checks. Run it with -benchtime 1x, and with GOGC=300 as in a replica.
+// BenchmarkStorm times the two stages for the first issuance of every instance, its renewal and its release, in random
+// order and without the stateless checks. Run it with -benchtime 1x, and with GOGC=300 as in a replica.
 func BenchmarkStorm(b *testing.B) {
-	for b.Loop() {
-		h := newServingHarness(b)
-		h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(6 * time.Hour)}))
-		h.renewMembers()
-		h.accept(h.signAsAdmins(h.makeToken("fleet", "web", 1<<24)))
-		var runTime time.Duration
-		executeBatches := func(requests []VerifiedRequest) {
-			runTime = 0
-			for batch := range slices.Chunk(requests, *stormBatchLength) {
-				h.now += 60
-				start := time.Now()
-				unsealed := h.machine.Run(1, h.now, batch)
-				runTime += time.Since(start)
-				if refusal := h.machine.Seal(unsealed).Outcomes[0].Refusal; refusal != nil {
-					b.Fatal(refusal)
-				}
+	h := newServingHarness(b)
+	hostKeys, incarnations := h.startFleet(*hostCount)
+	issues, order := h.makeUnsignedIssues(0, *instanceCount), rand.New(rand.NewPCG(1, 0)).Perm(*instanceCount)
+	for _, phase := range []string{"first", "renewal", "release"} {
+		requests := make([]VerifiedRequest, len(issues))
+		for i, number := range order {
+			issue, _ := issues[number].Operation.(*schema.Issue)
+			if *hasIncarnations {
+				issue.Incarnation = schema.IncarnationID(incarnations[number%len(hostKeys)])
 			}
+			request := &schema.Request{
+				Author: hostKeys[number%len(hostKeys)], Sequence: schema.NextSequence(0, h.getView().LogSize()),
+				Expiry: h.getView().Seal().Age + schema.MaxValidity, Operation: new(*issue),
+			}
+			if phase == "release" {
+				request.Operation = &schema.Release{Name: issue.Name, Incarnation: issue.Incarnation}
+			}
+			requests[i] = checkSyntax(h.hash, request)
 		}
-		hostKeys, enrollments := h.makeUnsignedEnrollments("fleet", *hostCount)
-		executeBatches(enrollments)
-		requests := h.makeUnsignedIssues(0, *instanceCount)
-		for i := range requests {
-			requests[i].Author, requests[i].Expiry = hostKeys[i%len(hostKeys)], h.getView().Seal().Age+schema.MaxValidity
-			requests[i] = checkSyntax(h.hash, requests[i].Request)
-		}
-		rand.New(rand.NewPCG(1, 0)).Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
-
-		var before, after runtime.MemStats
-		heapBefore := measureLiveHeap()
-		runtime.ReadMemStats(&before)
-		start, processorStart := time.Now(), testutil.ReadCPUTime()
-		executeBatches(requests)
-		count := float64(len(requests))
-		b.ReportMetric(float64(runTime.Microseconds())/count, "µs-run")
-		b.ReportMetric(float64((time.Since(start)-runTime).Microseconds())/count, "µs-seal")
-		b.ReportMetric(float64((testutil.ReadCPUTime()-processorStart).Microseconds())/count, "µs-processor")
-		runtime.ReadMemStats(&after)
-		b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/count, "B-allocated")
-		b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocations")
-		b.ReportMetric((measureLiveHeap()-heapBefore)/count, "B-live")
-		runtime.KeepAlive(requests)
-		runtime.KeepAlive(h)
+		b.Run(phase, func(b *testing.B) { h.timeStages(b, requests) })
 	}
+}
+
+func (h *harness) timeStages(b *testing.B, requests []VerifiedRequest) {
+	var before, after runtime.MemStats
+	var runTime time.Duration
+	heapBefore := measureLiveHeap()
+	runtime.ReadMemStats(&before)
+	start, processorStart := time.Now(), testutil.ReadCPUTime()
+	for batch := range slices.Chunk(requests, *stormBatchLength) {
+		h.now += 20
+		runStart := time.Now()
+		unsealed := h.machine.Run(1, h.now, batch)
+		runTime += time.Since(runStart)
+		if outcome := h.machine.Seal(unsealed).Outcomes[0]; outcome.Refusal != nil || outcome.Duplicate {
+			b.Fatalf("outcome is %+v, expected a new entry", outcome)
+		}
+	}
+	count := float64(len(requests))
+	b.ReportMetric(float64(runTime.Microseconds())/count, "µs-run")
+	b.ReportMetric(float64((time.Since(start)-runTime).Microseconds())/count, "µs-seal")
+	b.ReportMetric(float64((testutil.ReadCPUTime()-processorStart).Microseconds())/count, "µs-processor")
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/count, "B-allocated")
+	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocations")
+	b.ReportMetric((measureLiveHeap()-heapBefore)/count, "B-live")
+	runtime.KeepAlive(requests)
 }
 
 // makeUnsignedEnrollments returns the keys of count hosts, and their requests with the token.
