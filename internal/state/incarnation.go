@@ -67,6 +67,15 @@ func loadIncarnation(records recordSource, index uint32) (*registry.Incarnation,
 	return loadRecord[registry.Incarnation](records, registry.MakeIncarnationKey(index))
 }
 
+// peekIncarnation is loadIncarnation for a caller that does not modify the record.
+func (t *transaction) peekIncarnation(index uint32) *registry.Incarnation {
+	record := t.cache.incarnationsByIndex[index]
+	if record == nil {
+		record, _ = loadIncarnation(t.records, index)
+	}
+	return record
+}
+
 // followReference returns the incarnation to which the record at key refers, or nil without that record.
 func (t *transaction) followReference(key trie.Key) *registry.Incarnation {
 	reference, found := loadRecord[registry.Reference](t.records, key)
@@ -82,8 +91,14 @@ func (t *transaction) loadOwnIncarnation(author *host, id schema.IncarnationID) 
 	if id == 0 {
 		return nil, nil
 	}
-	if record := t.followReference(makeIncarnationIDKey(id)); record != nil && record.HostKey == author.Key {
-		return record, nil
+	record := t.cache.incarnationsByID[id]
+	if record == nil {
+		if record = t.followReference(makeIncarnationIDKey(id)); record != nil {
+			t.cache.incarnationsByID[id], t.cache.incarnationsByIndex[record.Index] = record, record
+		}
+	}
+	if record != nil && record.HostKey == author.Key {
+		return new(*record), nil
 	}
 	if int64(id) >= t.getNextIndex() {
 		return nil, schema.Refuse(schema.Unavailable, "request names incarnation %d, and the log has %d entries", id, t.getNextIndex())
@@ -99,6 +114,7 @@ func (t *transaction) storeIncarnation(record *registry.Incarnation) {
 
 // unlinkIncarnation deletes all that leads from a name or an ID to record.
 func (t *transaction) unlinkIncarnation(record *registry.Incarnation) {
+	t.cache.removeIncarnation(record.Index)
 	t.records.Delete(makeIncarnationIDKey(record.ID))
 	t.records.Delete(registry.MakeProcessKey(record.HostKey, record.Process))
 	t.names.deleteName(nametrie.GetIncarnationName(record.ID))

@@ -128,7 +128,6 @@ func (x *indexes) rollBack() {
 		x.changeOwnership(ownershipChange{change.host, change.instance, !change.isRemoval})
 	}
 	x.services.rollBack()
-	clear(x.authors)
-	clear(x.grants)
+	x.removeAll()
 	x.commit()
 }

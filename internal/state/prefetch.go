@@ -32,6 +32,15 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 			loaded |= byte(indexes.services.byName[name.Service].counts[statusUp].ipv4)
 		}
 	}
+	for i := range requests {
+		if request := requests[i].Request; request != nil {
+			if o, isIssue := request.Operation.(*schema.Issue); isIssue && o.Incarnation != 0 {
+				if cached := indexes.incarnationsByID[o.Incarnation]; cached != nil {
+					loaded |= cached.HostKey[0] | byte(indexes.incarnationsByIndex[cached.Index].Status)
+				}
+			}
+		}
+	}
 	for _, author := range authors {
 		if author != nil {
 			loaded |= loadFirstBytes(author.Name, author.Group, author.Datacenter) | author.recordKey[0] | author.recordKey[31]

@@ -188,7 +188,7 @@ func (t *transaction) dropRegistrations(target *instance, requester *registry.In
 }
 
 func (t *transaction) getStatus(lease registrationLease) registry.Status {
-	record, _ := loadIncarnation(t.records, lease.Index)
+	record := t.peekIncarnation(lease.Index)
 	return record.Status
 }
 
@@ -218,7 +218,7 @@ func (t *transaction) setRegistrations(target *instance, owner *host, leases []r
 	var best candidate
 	var downIndexes []uint32
 	for position, lease := range leases {
-		incarnation, _ := loadIncarnation(t.records, lease.Index)
+		incarnation := t.peekIncarnation(lease.Index)
 		if incarnation.Status == registry.Down {
 			downIndexes = append(downIndexes, lease.Index)
 		}

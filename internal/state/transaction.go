@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/internal/state/nametrie"
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -186,6 +187,9 @@ func (t *transaction) editMembership() *schema.Membership {
 func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
 	if recordKind(key[0]) == kindToken {
 		t.noteTokenChange(key)
+	}
+	if incarnation, isIncarnation := record.(*registry.Incarnation); isIncarnation {
+		t.cache.removeIncarnation(incarnation.Index)
 	}
 	t.records.Store(key, record)
 }
