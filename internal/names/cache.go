@@ -16,40 +16,22 @@ const (
 	// Every cached name lengthens every delta. A reduced sync keeps one name in reductionFactor, and all that
 	// were used within minIdleTime.
 	reductionFactor, minIdleTime = 4, maxRefreshInterval
-	// While its interval exceeds RefreshInterval, a resolver is charged the excess and twice the latency for each sync
-	// that adds names. It may owe missBurst, which a reply that reports overload spends.
-	missBurst                     = 30 * time.Second
+	// minLargeReplyLength is the length from which a reply can be why a sync is slow.
+	minLargeReplyLength           = 4 << 10
 	maxCachedNames, maxAddedNames = MaxSelectors - 1, MaxChanges - 1
 )
 
-// cacheLimits keep a resolver's syncs short enough to stay fresh.
-type cacheLimits struct {
-	// mustReduce is set if the last sync was large, and slow through no load of its server.
-	mustReduce bool
-	missLimit  rateLimit
-}
-
-// updateCacheLimits takes the reply to e and its latency.
-func (l *cacheLimits) updateCacheLimits(e *exchange, reply *update, latency time.Duration) {
-	l.mustReduce = !reply.isOverloaded && latency > maxRefreshInterval/2 && reply.replyLength > minLargeDeltaLength/reductionFactor &&
+// isLinkTooSlow reports whether the host's link needs so long for reply that only fewer names keep the resolver fresh.
+func (e *exchange) isLinkTooSlow(reply *update, latency time.Duration) bool {
+	return reply.refreshInterval <= RefreshInterval+cohortInterval && latency > maxRefreshInterval/2 && reply.replyLength > minLargeReplyLength &&
 		len(e.added) < len(e.base.subscribed)
-	l.chargeMisses(e, reply, latency)
-}
-
-func (l *cacheLimits) chargeMisses(e *exchange, reply *update, latency time.Duration) {
-	if maxFullAt := e.startedAt + missBurst; reply.isOverloaded || l.missLimit.fullAt > maxFullAt {
-		l.missLimit.fullAt = maxFullAt
-	}
-	if excess := reply.refreshInterval - RefreshInterval - cohortInterval; excess > 0 && len(e.added) > 0 {
-		l.missLimit.addCost(e.startedAt, excess+2*latency)
-	}
 }
 
 // planTransition completes t with its evictions and its request.
-func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
+func (r *Resolver) planTransition(t transition) *transition {
 	base := t.base
-	t.request = SyncRequest{Nonce: t.nonce, IsRelayTier: t.isForRelay, HeldID: base.selectionID}
-	t.request.SyncOptions = SyncOptions{IsReduced: isReduced}
+	t.request = SyncRequest{IsRelayTier: t.isForRelay, HeldID: base.selectionID}
+	t.request.Preimage = t.preimage
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	}
@@ -57,7 +39,7 @@ func (r *Resolver) planTransition(t transition, isReduced bool) *transition {
 		t.request.Add = append(t.request.Add, query.getSelector())
 	}
 	t.evicted, t.selectionID = map[*Record]bool{}, base.selectionID
-	for _, record := range r.chooseEvictions(base, t.added, isReduced) {
+	for _, record := range r.chooseEvictions(base, t.added, r.mustReduce) {
 		t.request.Remove, t.evicted[record] = append(t.request.Remove, record.selector), true
 	}
 	if t.mirror {

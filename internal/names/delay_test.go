@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -21,13 +21,13 @@ type delayingClient struct {
 	maxDelay time.Duration
 }
 
-func (c *delayingClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+func (c *delayingClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
 	if member != 1 {
-		c.Client.Sync(member, payload, hedge, reply)
+		c.Client.Sync(member, payload, reply)
 		return
 	}
 	delay := min(c.fixture.clock.Now()/10, c.maxDelay)
-	c.Client.Sync(member, payload, hedge, func(payload []byte, err error) {
+	c.Client.Sync(member, payload, func(payload []byte, err error) {
 		c.fixture.clock.After(delay, func() { reply(payload, err) })
 	})
 }
@@ -70,13 +70,15 @@ type erraticClient struct {
 	delays  map[schema.MemberID]time.Duration
 }
 
-func (c *erraticClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+func (c *erraticClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
 	const maxDelay = 3 * time.Second
 	clock, delay := c.fixture.clock, c.delays[member]
+	var request names.SyncRequest
+	_ = wire.Unmarshal(payload, &request)
 	switch draw := c.random.IntN(20); {
 	case member > 2:
-	case hedge != nil && draw%2 == 0:
-		clock.After(oneWayDelay, func() { reply(nil, calling.ErrSaturated) })
+	case request.Held != nil && draw%2 == 0:
+		clock.After(oneWayDelay, func() { reply(nil, protocol.RefuseFor(2*time.Second, schema.Overloaded, "false saturation")) })
 		return
 	case draw == 0:
 		return
@@ -91,7 +93,7 @@ func (c *erraticClient) Sync(member schema.MemberID, payload []byte, hedge *name
 		delay = min(delay*time.Duration(10+c.random.IntN(10))/10+50*time.Millisecond, maxDelay)
 	}
 	c.delays[member] = delay
-	c.Client.Sync(member, payload, hedge, func(payload []byte, err error) {
+	c.Client.Sync(member, payload, func(payload []byte, err error) {
 		clock.After(delay, func() { reply(payload, err) })
 	})
 }
@@ -103,9 +105,6 @@ func TestTwoErraticReplicasCauseNoRefusal(t *testing.T) {
 		f := newFixture(t, names.ResolverConfig{})
 		_, base := f.NewResolver(names.ResolverConfig{})
 		client := &erraticClient{base, f, rand.New(rand.NewPCG(uint64(seed), 1)), map[schema.MemberID]time.Duration{}}
-		if seed >= 20 { // The correct replicas have a backlog, and decline the copies of the host's requests.
-			sched.Every(f.clock, 15*time.Second, func() { base.GetCaller().ReportFailure(3, calling.ErrDialDeclined) })
-		}
 		base.Tier = names.NewTier(client)
 		resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{seed})})
 		if err != nil {

@@ -57,7 +57,7 @@ func (r *Resolver) scheduleExchange() {
 	}
 	startAt := max(r.refreshAt, r.nextSyncAt)
 	if startAt > r.nextSyncAt && len(r.listMisses(current, 1)) > 0 {
-		startAt = min(startAt, max(r.nextSyncAt, r.missLimit.fullAt-missBurst))
+		startAt = r.nextSyncAt
 	}
 	if r.timerSet && r.timerAt <= startAt {
 		return
@@ -83,7 +83,7 @@ func (r *Resolver) startExchange() {
 	if t.nonce != nil && base.getTTL(now) > 0 && base.refreshError == nil && !r.mustReduce {
 		t.added = r.takeInheritedQueries(base, t.added)
 	}
-	e := &exchange{transition: r.planTransition(t, r.mustReduce), deadline: base.deadline, epoch: r.config.Cluster.Chain().Epoch()}
+	e := &exchange{transition: r.planTransition(t), deadline: base.deadline, epoch: r.config.Cluster.Chain().Epoch()}
 	if base.getTTL(now) == 0 {
 		e.deadline = now + MaxStaleness - RefreshInterval
 	}
@@ -106,26 +106,23 @@ func (r *Resolver) callReplicas(e *exchange) {
 	}
 	membership, timeLeft := r.config.Cluster.Chain().Latest(), e.deadline-r.config.Scheduler.Now()
 	call := syncCall{
-		hedgeInterval: max(timeLeft/2/time.Duration(membership.MaxFaulty()+1), minHedgeInterval), maxAttempts: membership.MaxFaulty() + 1,
-		rateHedge: r.rateHedge,
-		reject:    func(refusal error) { r.handleRejection(e, refusal) },
+		maxAttempts: membership.MaxFaulty() + 1,
+		reject:      func(refusal error) { r.handleRejection(e, refusal) },
 		send: func(a *attempt) {
-			if e.mirror { // Mirrors are few, and thousands of hosts wait for each relay.
-				a.hedge = nil
-			} else if a.hedge != nil && a.hedge.IsOverdue && a.member != nil {
-				delete(r.declineRuns, a.member.ID)
-			}
 			e.attempts = append(e.attempts, a)
-			r.sendRequest(e, a, e.transition, a.server != r.sessionServer)
+			r.sendRequest(e, a, a.server != r.sessionServer)
 		},
 	}
+	interval := max(timeLeft/2/time.Duration(call.maxAttempts), minHedgeInterval)
 	switch {
 	case e.isForRelay && e.base.head != nil: // It must pass f replicas before its resolvers hedge.
-		call.hedgeInterval = min(call.hedgeInterval, max(2*r.lastLatency, minHedgeInterval))
-	case r.isPaced && !e.hasTriedRelays: // Under load a slow reply is usual, so the hedges use the second half.
-		call.firstHedgeDelay = timeLeft / 2
+		call.hedgeInterval = min(interval, max(2*r.lastLatency, minHedgeInterval))
 	case e.nonce == nil && e.base.fill == nil || e.base.head == nil && !e.mirror: // A lookup waits, and a hedge is small.
 		call.hedgeInterval = minHedgeInterval
+	case e.hasTriedRelays:
+		call.hedgeInterval = interval
+	default:
+		r.scheduleHedges(&call, interval, timeLeft-r.lastLatency-hedgeMargin)
 	}
 	if r.hasStaleWaiter() || slices.ContainsFunc(r.watches, r.awaitsStaleRecord) {
 		call.maxAttempts = len(membership.Members)
@@ -176,32 +173,24 @@ func (r *Resolver) afterInExchange(delay time.Duration, action func(*exchange)) 
 	})
 }
 
-func (r *Resolver) sendRequest(e *exchange, a *attempt, t *transition, withSelection bool) {
-	request := t.request
-	request.Preimage = t.preimage
-	request.Hedge, a.startedAt = a.hedge, r.config.Scheduler.Now()
-	if t.mirror {
-		request.Hedge = nil
+func (r *Resolver) sendRequest(e *exchange, a *attempt, withSelection bool) {
+	t := e.transition
+	// With a nonce of its own, the reply to a hedge is fresh for as long as any other.
+	if now := r.config.Scheduler.Now(); t.nonce != nil && t.preimage == nil && !t.isForRelay && now > t.startedAt {
+		t = new(*t)
+		t.nonce, t.startedAt = new(r.generateHash()), now
 	}
-	if withSelection {
-		held := t.base.partial.Selection()
+	request := t.request
+	request.Nonce = t.nonce
+	if a.startedAt = r.config.Scheduler.Now(); withSelection {
+		held := e.base.partial.Selection()
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
 	}
 	a.sync(wire.Marshal(&request), func(payload []byte, err error) {
-		refusal := getRefusal(err)
-		if a.hedge != nil && refusal != nil && refusal.Code == schema.Overloaded {
-			err = calling.ErrSaturated
-		}
-		switch isNotFound := refusal != nil && refusal.Code == schema.NotFound; {
-		case a.hasEnded && errors.Is(err, calling.ErrDialDeclined):
-			a.reportLateFailure(err)
-		case a.hasEnded && err == nil && a.hedge != nil && a.hedge.IsOverdue:
-			r.moveToHedge(e, a)
+		switch refusal := getRefusal(err); {
 		case a.hasEnded:
-		case isNotFound && refusal.RetryAfter > 0 && !request.IsReduced:
-			r.sendRequest(e, a, r.planTransition(*t, true), withSelection)
-		case isNotFound && !withSelection:
-			r.sendRequest(e, a, t, true)
+		case refusal != nil && refusal.Code == schema.NotFound && !withSelection:
+			r.sendRequest(e, a, true)
 		case err != nil:
 			r.failAttempt(e, a, err)
 		default:
@@ -264,7 +253,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 		r.continueFill(verified)
 		return
 	}
-	r.updateCacheLimits(e, verified, r.lastLatency)
+	r.mustReduce = e.isLinkTooSlow(verified, r.lastLatency)
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.inheritFallbackQueries()
@@ -273,7 +262,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 			r.config.Heartbeats.ObserveSeal(&verified.view.head.Seal)
 			r.config.Heartbeats.ObserveSync(verified.view.head.Size, e.startedAt, e.preimage != nil)
 		}
-		r.refreshAt, r.isPaced = e.startedAt+verified.refreshInterval, verified.refreshInterval > RefreshInterval+2*cohortInterval
+		r.refreshAt, r.statedQueueDelay = verified.startedAt+verified.refreshInterval, verified.refreshInterval-RefreshInterval
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
 	}
 	if r.downstream != nil {
@@ -306,7 +295,6 @@ func (r *Resolver) finishExchange(syncError error) {
 	r.exchange.cancelCalls()
 	r.answerWaiters(syncError)
 	r.notifyWatches()
-	r.pastStaleDuration = r.getStaleDuration()
 	r.exchange = nil
 	r.scheduleExchange()
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/schema"
 )
 
 // A Resolver's head only grows, so a replica that is behind that head, or behind the latest epoch, cannot serve it.
@@ -33,7 +33,8 @@ var errEarlierEpoch = errors.New("head precedes the end of its epoch")
 
 // mayBeBehind reports whether a replica that has failed a sync with err might serve a resolver without a head.
 func mayBeBehind(err error) bool {
-	return getRefusal(err) != nil && !errors.Is(err, calling.ErrSaturated) || errors.Is(err, errEarlierEpoch)
+	refusal := getRefusal(err)
+	return refusal != nil && refusal.Code != schema.Overloaded || errors.Is(err, errEarlierEpoch)
 }
 
 // startFallback creates or resumes the fallback if no quorum has confirmed the view. It serves the waiting stale lookups and later ones.

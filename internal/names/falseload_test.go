@@ -18,7 +18,7 @@ func TestFalseOverloadRefusesNoUncachedName(t *testing.T) {
 			endpoints := namestest.MakeServices(serviceCount, 1)
 			f.Commit(endpoints...)
 			f.requireCurrent("web")
-			f.Replicas[0].AlterReply = func(reply *names.SyncReply) { reply.RefreshInterval, reply.IsOverloaded = interval, true }
+			f.Replicas[0].AlterReply = func(reply *names.SyncReply) { reply.RefreshInterval = interval }
 			f.clock.RunFor(3 * time.Second)
 			f.Replicas[0].ReplyDelay = delay
 			f.clock.RunFor(time.Minute)
@@ -38,7 +38,6 @@ func TestFalseOverloadRefusesNoUncachedName(t *testing.T) {
 	}
 }
 
-// The liar stays connected and its peers hear it, so they decline the resolver's hedges while they are loaded.
 func TestResolverLeavesAnUnresponsiveLiarWhenTheLoadEnds(t *testing.T) {
 	for seconds := 10; seconds < 60; seconds += 13 {
 		f := newFixture(t, names.ResolverConfig{})
@@ -52,11 +51,9 @@ func TestResolverLeavesAnUnresponsiveLiarWhenTheLoadEnds(t *testing.T) {
 		f.Replicas[0].ReplyDelay = time.Hour
 		f.clock.RunFor(time.Duration(seconds) * time.Second)
 		setCongested(false)
-		start := f.clock.Now()
 		if !f.clock.RunUntil(names.MaxStaleness, func() bool { return f.resolver.Status().TTL > 0 }) {
 			t.Fatalf("the resolver is stale %v after a load of %d s", names.MaxStaleness, seconds)
 		}
-		t.Logf("fresh after %v", f.clock.Now()-start)
 		f.clock.RunFor(names.MaxStaleness)
 		f.requireNoRefusal(allWebQuery, time.Minute)
 	}

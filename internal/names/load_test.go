@@ -54,32 +54,6 @@ func (f *fixture) cacheServices(count int) (changeAll func()) {
 	return changeAll
 }
 
-func TestCongestedServerHasIdleNamesEvictedOnlyIfTheyCostMoreThanMisses(t *testing.T) {
-	const serviceCount = 30
-	for relayCount := range 2 {
-		f, relays := newRelayFixture(t, relayCount)
-		server := &f.Replicas[0].Faults
-		if relayCount > 0 {
-			server = &relays[0].Faults
-		}
-		requireCached := func(duration time.Duration, expected int) {
-			t.Helper()
-			f.requireNoRefusal(allWebQuery, duration)
-			if actual := f.resolver.Status().CachedNames; actual != expected {
-				t.Fatalf("%d relays: %d names are cached, expected %d", relayCount, actual, expected)
-			}
-		}
-		changeAll := f.cacheServices(serviceCount)
-		server.IsCongested = true
-		requireCached(10*time.Second, serviceCount+1)
-		changeAll()
-		requireCached(4200*time.Millisecond, (serviceCount+1)/4)
-		server.IsCongested = false
-		f.cacheServices(serviceCount)()
-		requireCached(10*time.Second, serviceCount+1)
-	}
-}
-
 func TestLateOrMovedResolverGetsOnlyChanges(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	f.cacheServices(30)
@@ -116,46 +90,15 @@ func TestLateOrMovedResolverGetsOnlyChanges(t *testing.T) {
 	}
 }
 
-func TestFleetWithoutBaseVersionsHasOnlyNamesInUseProvenAgain(t *testing.T) {
-	const resolverCount, serviceCount = 40, 250
-	f := newFixture(t, names.ResolverConfig{})
-	for service := range serviceCount {
-		f.Commit(namestest.MakeEndpoints(fmt.Sprint("s", service), 5)...)
-	}
-	var resolvers []*names.Resolver
-	for range resolverCount {
-		resolver, _ := f.NewResolver(names.ResolverConfig{})
-		for service := range serviceCount {
-			resolver.Resolve(names.Query{Service: fmt.Sprint("s", service)}, func(names.Answer, error) {})
-		}
-		_, _ = resolver.Watch(webQuery, func(names.Answer, error) {})
-		resolvers = append(resolvers, resolver)
-	}
-	f.clock.RunFor(3 * time.Second)
-	f.Commit(namestest.MakeEndpoints("web", 4)...)
-	f.Replicas[0].AlterRequest = func(request *names.SyncRequest) { request.NameRoot[0]++ }
-	f.clock.RunFor(names.RefreshInterval)
-	fullCount := 0
-	for _, resolver := range resolvers {
-		if answer, err := resolver.Lookup(webQuery); err != nil || len(answer.Endpoints) != 4 {
-			t.Fatalf("answer is %+v with error %v, expected 4 endpoints", answer.Record, err)
-		}
-		fullCount += resolver.Status().CachedNames / serviceCount
-	}
-	if fullCount != 20 {
-		t.Errorf("%d resolvers have kept their idle names, expected the 20 that the burst of 5,000 names allows", fullCount)
-	}
-}
-
-func TestCongestedReplicasServeNoHedgeOfASlowSync(t *testing.T) {
+func TestResolverDoesNotHedgeTheUsualLatencyOfCongestedReplicas(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	f.requireCurrent("web")
 	for _, replica := range f.Replicas {
 		replica.IsCongested, replica.ReplyDelay = true, 1300*time.Millisecond
 	}
 	f.requireNoRefusal(allWebQuery, time.Minute)
-	if served := f.Replicas[1].Server.Stats().Syncs + f.Replicas[2].Server.Stats().Syncs; served > 0 || f.client.SyncCount > 75 {
-		t.Errorf("resolver sent %d syncs and %d hedges were served, expected at most the usual 75, and 0", f.client.SyncCount, served)
+	if served := f.Replicas[1].Server.Stats().Syncs + f.Replicas[2].Server.Stats().Syncs; served > 2 || f.client.SyncCount > 35 {
+		t.Errorf("resolver sent %d syncs and %d hedges were served, expected at most 35, and the 2 at the start of the load", f.client.SyncCount, served)
 	}
 	f.setDown(true, 1, 2)
 	f.Replicas[2].ReplyDelay = 0
@@ -200,22 +143,6 @@ func TestHostWithMoreNamesThanItsCacheHolds(t *testing.T) {
 	}
 }
 
-func TestSlowRoundsHaveManyResolversSyncLessOften(t *testing.T) {
-	f := newFixture(t, names.ResolverConfig{})
-	f.requireCurrent("web")
-	for range 1000 {
-		f.startSync(f.Replicas[0].Server.NewSession(), nil)
-	}
-	for _, step := range []struct{ delay, expected time.Duration }{{110 * time.Millisecond, 2 * time.Second}, {oneWayDelay, names.RefreshInterval}} {
-		var interval time.Duration
-		f.Delay, f.Replicas[0].AlterReply = step.delay, func(reply *names.SyncReply) { interval = reply.RefreshInterval }
-		f.requireNoRefusal(allWebQuery, 4*names.MaxStaleness)
-		if interval.Round(400*time.Millisecond) != step.expected {
-			t.Errorf("interval is %v at a delay of %v, expected about %v", interval, step.delay, step.expected)
-		}
-	}
-}
-
 func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	f.Replicas[0].IsCongested = true
@@ -224,24 +151,5 @@ func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
 	f.requireNoRefusal(allWebQuery, 20*time.Second)
 	if stats := f.Replicas[1].Server.Stats(); stats.Syncs > 0 {
 		t.Errorf("the second replica has served %d hedges, expected 0", stats.Syncs)
-	}
-}
-
-func TestLongIntervalsSpreadTheSyncs(t *testing.T) {
-	const resolverCount = 200
-	f := newFixture(t, names.ResolverConfig{})
-	for range resolverCount {
-		f.NewResolver(names.ResolverConfig{Continuous: true})
-		f.clock.RunFor(names.RefreshInterval / resolverCount)
-	}
-	f.clock.RunFor(time.Second)
-	f.Replicas[0].IsCongested = true
-	f.clock.RunFor(3 * time.Second)
-	for range 10 {
-		before := f.Replicas[0].Server.Stats().Syncs
-		f.clock.RunFor(400 * time.Millisecond)
-		if count := f.Replicas[0].Server.Stats().Syncs - before; count > resolverCount/3 {
-			t.Fatalf("%d of %d resolvers sync within a fifth of their interval, expected at most a third", count, resolverCount)
-		}
 	}
 }

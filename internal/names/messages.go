@@ -1,7 +1,6 @@
 package names
 
 import (
-	"errors"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -45,28 +44,12 @@ type SyncRequest struct {
 	SyncOptions
 }
 
-// SyncOptions extend a SyncRequest.
+// SyncOptions are the parts of a SyncRequest that few have.
 type SyncOptions struct {
-	// IsReduced says that the request evicts most names, so that the server need not ask for that.
-	IsReduced bool
 	// Preimage is set if the nonce commits to heartbeats.
 	Preimage *NoncePreimage
-	// Hedge is set if the sync is optional.
-	Hedge *Hedge
-	// Mirror is set if the resolver holds every name. It excludes Hedge.
+	// Mirror is set if the resolver holds every name.
 	Mirror *MirrorRequest
-}
-
-func codeSyncOptions(c *wire.Codec, o *SyncOptions) {
-	isCompact := true
-	if c.Bool(&isCompact); !isCompact {
-		c.Fail(errors.New("sync asks for an uncompacted reply"))
-	}
-	c.Bool(&o.IsReduced)
-	wire.Optional(c, &o.Preimage)
-	if wire.Optional(c, &o.Hedge); o.Hedge == nil {
-		wire.Extension(c, &o.Mirror, wire.Optional[MirrorRequest])
-	}
 }
 
 // Wire implements the canonical encoding.
@@ -82,7 +65,11 @@ func (r *SyncRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &r.NextID)
 	wire.List(c, &r.Add, MaxChanges)
 	wire.List(c, &r.Remove, MaxChanges)
-	codeSyncOptions(c, &r.SyncOptions)
+	skipReplyFlags(c)
+	wire.Optional(c, &r.Preimage)
+	if !skipHedge(c) {
+		wire.Extension(c, &r.Mirror, wire.Optional[MirrorRequest])
+	}
 }
 
 // A HeldSelection is a delta.Selection in transit.
@@ -112,17 +99,6 @@ type SyncReply struct {
 	// RefreshInterval asks for the time from this nonce to the next, to shed load and to
 	// meet a cohort. It is one replica's word, and the resolver bounds it.
 	RefreshInterval time.Duration
-	ReplyOptions
-}
-
-// ReplyOptions extend the reply to a request that has SyncOptions.
-type ReplyOptions struct {
-	// IsOverloaded has the resolver batch its misses. That refuses no lookup, so one server's word is enough.
-	IsOverloaded bool
-}
-
-func codeReplyOptions(c *wire.Codec, o *ReplyOptions) {
-	c.Bool(&o.IsOverloaded)
 }
 
 // Wire implements the canonical encoding.
@@ -134,7 +110,6 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 	wire.Optional(c, &r.Relayed)
 	c.Bytes(&r.Delta, MaxDeltaLength)
 	schema.WireDuration(c, &r.RefreshInterval)
-	wire.Extension(c, &r.ReplyOptions, codeReplyOptions)
 }
 
 // GetRefreshInterval returns RefreshInterval up to its maximum, or the default in place of one that is too short.

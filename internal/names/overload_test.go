@@ -9,7 +9,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -22,9 +21,9 @@ type slowClient struct {
 	attemptCounts map[schema.MemberID]int
 }
 
-func (c *slowClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+func (c *slowClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
 	c.attemptCounts[member]++
-	c.fixture.clock.After(*c.delay, func() { c.Client.Sync(member, payload, hedge, reply) })
+	c.fixture.clock.After(*c.delay, func() { c.Client.Sync(member, payload, reply) })
 }
 
 func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
@@ -65,45 +64,6 @@ func TestOverloadBoundsAttemptsAndRecovers(t *testing.T) {
 	}
 }
 
-// A decliningClient declines every optional sync, as loaded replicas do while the resolver's primary sends them
-// heartbeats. They serve a late or overdue one.
-type decliningClient struct {
-	*namestest.Client
-	fixture       *fixture
-	declinedCount int
-}
-
-func (c *decliningClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
-	if hedge == nil || hedge.IsOverdue || hedge.IsLate {
-		c.Client.Sync(member, payload, hedge, reply)
-		return
-	}
-	c.declinedCount++
-	c.fixture.clock.After(oneWayDelay, func() { reply(nil, calling.ErrDialDeclined) })
-}
-
-// Two liars that keep their heartbeats and drop syncs must not make a resolver stale.
-func TestDeclinedHedgesDoNotMissTheDeadline(t *testing.T) {
-	for seed := range byte(20) {
-		f := newFixture(t, names.ResolverConfig{})
-		_, base := f.NewResolver(names.ResolverConfig{})
-		client := &decliningClient{Client: base, fixture: f}
-		base.Tier = names.NewTier(client)
-		resolver, err := names.NewResolver(names.ResolverConfig{Scheduler: f.clock, Cluster: client, Random: rand.NewChaCha8([32]byte{seed}), Continuous: true})
-		if err != nil {
-			t.Fatal(err)
-		}
-		f.clock.RunFor(2 * time.Second)
-		f.setDown(true, 1, 2)
-		if f.clock.RunUntil(10*time.Second, func() bool { return resolver.Status().TTL == 0 }) {
-			t.Fatalf("seed %d: resolver is stale at %v", seed, f.clock.Now())
-		}
-		if client.declinedCount == 0 {
-			t.Fatalf("seed %d: no hedge was declined", seed)
-		}
-	}
-}
-
 func TestCongestedReplicasServeTheResolversOfSilentOnes(t *testing.T) {
 	for seed := range byte(20) {
 		f := newFixture(t, names.ResolverConfig{})
@@ -119,7 +79,7 @@ func TestCongestedReplicasServeTheResolversOfSilentOnes(t *testing.T) {
 	}
 }
 
-func TestLargeDeltasShareRoundsAndMissesKeepTheHead(t *testing.T) {
+func TestLargeDeltasShareRounds(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	query, endpoints := names.Query{Service: "large", All: true}, namestest.MakeEndpoints("large", 500)
 	sched.Every(f.clock, 100*time.Millisecond, func() {
@@ -138,7 +98,7 @@ func TestLargeDeltasShareRoundsAndMissesKeepTheHead(t *testing.T) {
 	before := f.Replicas[0].Server.Stats()
 	f.Replicas[0].AlterReply = func(reply *names.SyncReply) {
 		if len(reply.Delta) <= 16<<10 {
-			t.Errorf("a delta has %d bytes, expected over 16 KiB, from which it counts as large", len(reply.Delta))
+			t.Errorf("a delta has %d bytes, expected over 16 KiB", len(reply.Delta))
 		}
 	}
 	f.requireNoRefusal(query, 4*time.Second)
@@ -146,13 +106,6 @@ func TestLargeDeltasShareRoundsAndMissesKeepTheHead(t *testing.T) {
 	// Each cohort of 100 ms has exactly one round, which the two resolvers that fall into it share.
 	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds != 40 || after.Syncs-before.Syncs != 80 {
 		t.Errorf("%d syncs took %d rounds in 4 s, expected 80 in 40", after.Syncs-before.Syncs, after.Rounds-before.Rounds)
-	}
-	head := f.resolver.Status().Head
-	f.clock.RunUntil(time.Second, func() bool { return f.resolver.Status().Head != head })
-	head = f.resolver.Status().Head
-	f.clock.RunFor(300 * time.Millisecond)
-	if answer := f.requireCurrent("web"); answer.Head != head || f.Log.Head.Size == head.Size {
-		t.Errorf("answer has a head of size %d, expected the resolver's %d, below the latest %d", answer.Head.Size, head.Size, f.Log.Head.Size)
 	}
 }
 
@@ -163,8 +116,8 @@ type narrowbandClient struct {
 	byteDelay *time.Duration
 }
 
-func (c *narrowbandClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
-	c.Client.Sync(member, payload, hedge, func(payload []byte, err error) {
+func (c *narrowbandClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
+	c.Client.Sync(member, payload, func(payload []byte, err error) {
 		c.fixture.clock.After(*c.byteDelay*time.Duration(len(payload)), func() { reply(payload, err) })
 	})
 }
@@ -200,17 +153,5 @@ func TestCongestionShedsNamesAndKeepsTheBusiestFresh(t *testing.T) {
 	refusalCount = 0
 	if f.clock.RunFor(10 * time.Second); refusalCount > 0 || f.resolver.Status().CachedNames < serviceCount {
 		t.Errorf("%d refusals and %d cached names after the congestion, expected 0 and at least %d", refusalCount, f.resolver.Status().CachedNames, serviceCount)
-	}
-}
-
-func TestLateFleetGetsNoHedgeServed(t *testing.T) {
-	f := newFixture(t, names.ResolverConfig{Continuous: true})
-	f.clock.RunFor(time.Second)
-	for _, replica := range f.Replicas {
-		replica.IsCongested, replica.ReplyDelay = true, 6*time.Second
-	}
-	f.clock.RunFor(time.Minute)
-	if count := f.Replicas[1].Server.Stats().Syncs; count != 0 {
-		t.Errorf("the second replica has served %d hedges, expected 0", count)
 	}
 }

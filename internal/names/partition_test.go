@@ -17,9 +17,9 @@ type siteClient struct {
 	isUnreachable func(schema.MemberID) bool
 }
 
-func (c *siteClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+func (c *siteClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
 	c.IsPartitioned = c.isUnreachable(member)
-	c.Client.Sync(member, payload, hedge, reply)
+	c.Client.Sync(member, payload, reply)
 }
 
 // The sites have 3, 2 and 2 members, so a small one that is cut from the large one hears no quorum.

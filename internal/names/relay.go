@@ -52,18 +52,19 @@ type Relay struct {
 }
 
 // NewRelay returns a Relay that refuses syncs until its mirror has a head. Random seeds the mirror's nonces,
-// and isCongested and declinesHedge are as in ServerConfig.
-func NewRelay(scheduler sched.Scheduler, upstream Upstream, random io.Reader, isCongested func() bool, declinesHedge func(Hedge) bool) (*Relay, error) {
+// workerCount goroutines build the replies, and isCongested is as in ServerConfig.
+func NewRelay(scheduler sched.Scheduler, upstream Upstream, random io.Reader, workerCount int, isCongested func() bool) (*Relay, error) {
 	mirror, err := NewResolver(ResolverConfig{Scheduler: scheduler, Cluster: upstream, Random: random, Mirror: true})
 	if err != nil {
 		return nil, err
 	}
 	getMembership := func() *schema.Membership { return upstream.Chain().Latest() }
 	r := &Relay{
-		server: NewServer(ServerConfig{Scheduler: scheduler, Membership: getMembership, IsCongested: isCongested, DeclinesHedge: declinesHedge}),
+		server: NewServer(ServerConfig{Scheduler: scheduler, Membership: getMembership, IsCongested: isCongested}),
 		mirror: mirror, upstream: upstream, proofs: proofCache{}, fetches: map[[2]schema.Tree][]*pendingSync{},
 	}
 	r.server.scheduleSync, r.server.isRelay, mirror.downstream = r.scheduleSync, true, r
+	r.server.setWorkerCount(workerCount)
 	return r, nil
 }
 

@@ -24,7 +24,7 @@ func (s earlyScheduler) After(delay time.Duration, callback func()) {
 
 func TestRelayToleratesEarlyTimers(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
-	relay, err := names.NewRelay(earlyScheduler{f.clock}, f.client, rand.NewChaCha8([32]byte{}), func() bool { return false }, nil)
+	relay, err := names.NewRelay(earlyScheduler{f.clock}, f.client, rand.NewChaCha8([32]byte{}), 1, func() bool { return false })
 	if err != nil {
 		t.Fatal(err)
 	}

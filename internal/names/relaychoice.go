@@ -9,15 +9,13 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
-	"github.com/lomafreight/septet/internal/net/calling"
 )
 
 // Any number of relays may be faulty, so an exchange gives them only the time that the replicas do
 // not need. See journal/relay-tier.md.
 const (
-	// A sync goes to the replicas once MaxRelayAttempts relays have answered it in vain. If they do not answer, it tries one
-	// more, which is of another datacenter.
-	MaxRelayAttempts = 2
+	// A sync tries maxRelayAttempts relays before the replicas. A host ranks one of another datacenter third.
+	maxRelayAttempts = 3
 	// fallbackReserve is the time before its deadline at which a sync goes to the replicas too.
 	fallbackReserve = 1500 * time.Millisecond
 	// Once replicas answer in their place, the relays are skipped for about as long as that has lasted, from
@@ -39,7 +37,7 @@ type relayChoice struct {
 
 // relayFailures counts the failed attempts of one exchange at relays.
 type relayFailures struct {
-	failureCount, answerCount int
+	failureCount int
 	// claimsOutage is set once a relay has given a temporary refusal.
 	claimsOutage bool
 }
@@ -61,24 +59,24 @@ func (r *Resolver) callRelays(e *exchange) {
 		})
 	}
 	e.hasTriedRelays = true
-	e.cancels = append(e.cancels, r.config.Relays.startCall(syncCall{
-		hedgeInterval: delay / (MaxRelayAttempts + 1), maxAttempts: MaxRelayAttempts + 1,
-		reject: func(error) { r.callReplicas(e) },
+	call := syncCall{
+		maxAttempts: maxRelayAttempts,
+		reject:      func(error) { r.callReplicas(e) },
 		send: func(a *attempt) {
 			a.isAtRelay = true
-			r.sendRequest(e, a, e.transition, a.server != r.sessionServer)
+			r.sendRequest(e, a, a.server != r.sessionServer)
 		},
-	}))
+	}
+	r.scheduleHedges(&call, delay/maxRelayAttempts, delay*3/4)
+	e.cancels = append(e.cancels, r.config.Relays.startCall(call))
 	r.afterInExchange(delay, r.leaveRelays)
 }
 
 func (r *Resolver) handleRelayFailure(e *exchange, err error) {
 	refusal := getRefusal(err)
-	if e.failureCount++; refusal != nil || errors.Is(err, calling.ErrInvalidReply) {
-		e.answerCount++
-	}
+	e.failureCount++
 	e.claimsOutage = e.claimsOutage || refusal != nil && refusal.Code.Temporary()
-	if r.config.Relays == nil || e.answerCount >= MaxRelayAttempts || e.failureCount >= min(MaxRelayAttempts+1, r.config.Relays.countServers()) {
+	if r.config.Relays == nil || e.failureCount >= min(maxRelayAttempts, r.config.Relays.countServers()) {
 		r.leaveRelays(e)
 	}
 }

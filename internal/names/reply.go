@@ -9,41 +9,37 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A replyWorker holds the memory that one batch of replies after another uses.
-type replyWorker struct {
-	delta     []byte
-	overflows overflowRun
-}
-
-// buildReplies runs off the loop. Resolvers that share a round mostly shared their previous one,
-// so a batch needs few distinct consistency proofs.
-func (s *Server) buildReplies(worker *replyWorker, batch []*pendingSync, membership *schema.Membership) {
+// buildReplies runs off the loop, and returns the buffer for the next batch. Resolvers that share a round mostly shared
+// their previous one, so a batch needs few distinct consistency proofs.
+func (s *Server) buildReplies(buffer []byte, batch []*pendingSync, membership *schema.Membership) []byte {
 	workcount.Add(workcount.SyncReply, len(batch))
 	headers := map[headerKey]SyncReply{}
-	defer worker.release()
 	for _, pending := range batch {
 		reply, err := s.buildHeader(headers, pending, membership)
-		reply.Freshness, reply.Relayed = pending.freshness, pending.relayed
-		if err == nil {
-			err = s.buildDelta(worker, pending)
+		switch {
+		case err != nil:
+		case pending.Mirror != nil:
+			buffer, err = s.appendMirrorUpdate(buffer[:0], pending)
+		default:
+			buffer, err = delta.Append(buffer[:0], &pending.base, &pending.next, MaxDeltaLength)
 		}
 		switch {
 		case errors.Is(err, errBaseNotRetained):
 			pending.refusal = errBaseNotRetained
-		case errors.Is(err, delta.ErrTooLarge) && pending.maxDeltaLength < MaxDeltaLength:
-			pending.refusal = errMustReduce
 		case errors.Is(err, delta.ErrTooLarge):
 			pending.refusal = schema.Refuse(schema.Conflict, "selected names exceed the reply limit of %d bytes", MaxDeltaLength)
 		case err != nil:
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
 		default:
 			const headAndProofLength = 3 << 10
-			reply.Delta = worker.delta
-			pending.isExpensive = len(reply.Delta) > minLargeDeltaLength && !pending.isSelfContained()
-			pending.setPace(&reply)
-			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(reply.Delta)), &reply)
+			reply.Freshness, reply.Relayed, reply.Delta, reply.RefreshInterval = pending.freshness, pending.relayed, buffer, pending.interval
+			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(buffer)), &reply)
 		}
 	}
+	if cap(buffer) > 1<<20 { // Few replies need so much.
+		return nil
+	}
+	return buffer
 }
 
 type headerKey struct {
@@ -71,30 +67,4 @@ func (s *Server) buildHeader(cache map[headerKey]SyncReply, pending *pendingSync
 	}
 	cache[key] = header
 	return header, nil
-}
-
-// isSelfContained reports whether the delta of a settled sync proves every name without a base.
-func (p *pendingSync) isSelfContained() bool {
-	return p.base.Trie.Len() == 0
-}
-
-// buildDelta sets w.delta to the Delta of a settled sync's reply.
-func (s *Server) buildDelta(w *replyWorker, pending *pendingSync) (err error) {
-	switch {
-	case pending.Mirror != nil:
-		w.delta, err = s.appendMirrorUpdate(w.delta[:0], pending)
-	case w.overflows.predictsOverflow(pending):
-		return delta.ErrTooLarge
-	default:
-		w.delta, err = delta.Append(w.delta[:0], &pending.base, &pending.next, pending.maxDeltaLength)
-		w.overflows.recordDelta(pending, err != nil)
-	}
-	return err
-}
-
-// release drops a buffer that few replies need.
-func (w *replyWorker) release() {
-	if w.overflows = (overflowRun{}); cap(w.delta) > 1<<20 {
-		w.delta = nil
-	}
 }

@@ -92,13 +92,11 @@ type Resolver struct {
 	correctLatency time.Duration
 	// lastLatency is that of the attempt that completed the last sync.
 	lastLatency time.Duration
-	// pastStaleDuration is getStaleDuration at the end of the last sync.
-	pastStaleDuration time.Duration
-	declineRuns       map[schema.MemberID]declineRun
-	// isPaced is set if the server has lengthened the last interval.
-	isPaced bool
-	cacheLimits
-	relays relayChoice
+	// statedQueueDelay is by how much the server has lengthened the last interval.
+	statedQueueDelay time.Duration
+	// mustReduce is set if the last sync was large and slow, although the server had no queue.
+	mustReduce bool
+	relays     relayChoice
 	// relayQueries are those of WatchRelays.
 	relayQueries []Query
 	// downstream is the Relay whose mirror this Resolver is, or nil.
@@ -129,7 +127,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
-	r := &Resolver{config: config, random: rand.NewChaCha8(seed), declineRuns: map[schema.MemberID]declineRun{}}
+	r := &Resolver{config: config, random: rand.NewChaCha8(seed)}
 	if config.Heartbeats != nil {
 		config.Heartbeats.GetWallTime = config.Scheduler.WallTime
 	}

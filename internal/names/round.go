@@ -40,10 +40,9 @@ type roundState struct {
 	waiting     []*pendingSync
 	nextStartAt time.Duration
 	// cohorts holds the syncs that start to wait at each coming multiple of cohortInterval.
-	cohorts       map[time.Duration][]*pendingSync
-	open          []*round
-	peerLimits    map[schema.MemberID]*rateLimit
-	minRoundTrips map[schema.MemberID]time.Duration
+	cohorts    map[time.Duration][]*pendingSync
+	open       []*round
+	peerLimits map[schema.MemberID]*rateLimit
 }
 
 // A round has the members attest to one tree of nonces.
@@ -53,8 +52,6 @@ type round struct {
 	leafIndexes []int
 	nonces      merkleTree
 	responses   map[schema.MemberID]*response
-	startedAt   time.Duration
-	lateCount   int
 	// attestations is set once there is a quorum.
 	attestations []verify.Attestation
 }
@@ -114,7 +111,6 @@ func (s *Server) receiveAttestation(from schema.MemberID, message *PeerMessage) 
 	for _, open := range s.rounds.open {
 		if open.nonces.getRoot() == message.NonceRoot && open.responses[from] == nil {
 			open.responses[from] = &response{Attestation: *message.Attestation}
-			s.recordRoundTrip(open, from)
 			s.completeRounds()
 			break
 		}
@@ -174,7 +170,7 @@ func (s *Server) awaitRound(pending *pendingSync) {
 func (s *Server) awaitCohortRound(pending *pendingSync) {
 	now := s.config.Scheduler.Now()
 	startAt := now.Truncate(cohortInterval) + cohortInterval
-	pending.isInCohort, pending.cohortAt, pending.phaseShift = true, startAt, startAt-now-cohortLead
+	pending.phaseShift = startAt - now - cohortLead
 	s.rounds.cohorts[startAt] = append(s.rounds.cohorts[startAt], pending)
 	if len(s.rounds.cohorts[startAt]) > 1 {
 		return
@@ -207,7 +203,6 @@ func (s *Server) startRound() {
 	var number schema.Hash
 	binary.BigEndian.PutUint64(number[:], s.stats.Rounds)
 	started := newRound(syncs, number)
-	started.startedAt = s.config.Scheduler.Now()
 	s.rounds.open = append(s.rounds.open, started)
 
 	message := started.buildRequest()
@@ -230,7 +225,6 @@ func (s *Server) retryRound(stalled *round) {
 	if !slices.Contains(s.rounds.open, stalled) {
 		return
 	}
-	s.recordWait(stalled.startedAt)
 	membership := s.config.Membership()
 	for _, member := range membership.Members {
 		if response := stalled.responses[member.ID]; response != nil && response.Size > s.head.Size && member.ID != s.config.Self() {
@@ -269,7 +263,6 @@ func (s *Server) completeRounds() {
 			continue
 		}
 		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(other *round) bool { return other == open })
-		s.recordWait(open.startedAt)
 		for index, pending := range open.syncs {
 			if !pending.settled {
 				pending.freshness = open.proveFreshness(index)

@@ -19,15 +19,14 @@ import (
 const (
 	// maxPendingSyncs bounds the syncs of all sessions that await a round or a worker.
 	maxPendingSyncs = 1 << 16
-	// maxWorkers bounds the goroutines that build replies. Each takes its share of the waiting syncs as one batch, since it
-	// waits for the loop between two. A batch grows to take further refreshes between the same two versions.
-	maxWorkers                 = 2
-	minBatchSize, maxBatchSize = 64, 1024
+	// A worker takes its share of the waiting syncs as one batch, since it waits for the loop between two. A larger
+	// batch would delay its first replies, and those of relays.
+	minBatchSize, maxBatchSize = 16, 256
+	// replicaWorkerCount goroutines build the replies of a replica, which needs its other cores for consensus.
+	replicaWorkerCount = 2
 	// A sync that only adds names normally moves its resolver to the newest head as well. A replica
 	// does that 1,000 times a second, and serves further ones from the resolver's own version.
 	advanceCost, advanceBurst = time.Millisecond, 250 * time.Millisecond
-	// minLargeDeltaLength is the length above which a delta costs more than the misses that evictions would cause.
-	minLargeDeltaLength = 16 << 10
 )
 
 // A ServerConfig connects a Server to its replica. Every field is required, and every function but
@@ -56,8 +55,6 @@ type ServerConfig struct {
 	OnHeartbeats func([]heartbeat.Heartbeat)
 	// IsCongested reports whether replies are queueing in the network.
 	IsCongested func() bool
-	// DeclinesHedge, if not nil, reports whether to refuse a Hedge.
-	DeclinesHedge func(Hedge) bool
 }
 
 // ServerStats counts a Server's work since its start, except for the last two fields, which are gauges.
@@ -82,20 +79,19 @@ type Server struct {
 	rounds          roundState
 	advanceLimit    rateLimit
 	forwardingLimit rateLimit
-	reproofLimit    rateLimit
-	pacer           pacer
-	spreader        replySpreader
 	sessionCount    int // of the open sessions that have synced
 	pendingCount    int
 	shares          fairshare.Registry[string, *share]
 	storedSelectors fairshare.Budget[*share]
 	// These hold the settled syncs that await a worker.
-	ready, readyReduced, readyForRelays []*pendingSync
+	ready, readyForRelays []*pendingSync
 	// syncingRelays holds the hosts of the syncs that have a relay's priority.
 	syncingRelays map[string]bool
 	// isRelayBatch says whether the last batch came from readyForRelays.
 	isRelayBatch bool
-	idleWorkers  []*replyWorker
+	// idleWorkers holds the buffer of each.
+	idleWorkers [][]byte
+	workerCount int
 }
 
 // A pendingSync is an accepted request that has no reply yet.
@@ -110,28 +106,24 @@ type pendingSync struct {
 	oldNameRoot schema.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
 	base delta.Version
-	// isRefresh is set if the sync has a nonce and a base, and no relay's round waits for it. Only while
-	// the server paces its resolvers may it add names.
+	// isRefresh is set if the sync has a nonce and a base, and no relay's round waits for it. It adds no name.
 	isRefresh bool
 	// isNewSession is set if the request spells out its selection, as a hedge does, which is late already.
-	isNewSession         bool
-	isMirror, isInCohort bool
+	isNewSession bool
 	// claimsRelay is what the request says. relayHost is set only while the sync has a relay's priority.
 	claimsRelay bool
 	relayHost   string
 	// phaseShift is added to the resolver's interval, so that its next refresh arrives cohortLead before a cohort's round.
 	phaseShift time.Duration
-	// cohortAt is the multiple of cohortInterval from which that interval counts.
-	cohortAt time.Duration
 	// isRetried is set once the sync has joined a second round.
 	isRetried bool
 
 	// Once settled is set, no round refers to the sync, and a worker may own the fields below.
 	settled   bool
 	settledAt time.Duration // or when its turn within its share came
-	pace
-	head *schema.Head // nil if the resolver stays at its own
-	next delta.Version
+	interval  time.Duration
+	head      *schema.Head // nil if the resolver stays at its own
+	next      delta.Version
 	// steps is set for a mirror.
 	steps     []*sharedStep
 	freshness *verify.FreshnessProof
@@ -140,20 +132,19 @@ type pendingSync struct {
 	consistency schema.Proof
 	payload     []byte
 	refusal     *schema.Refusal
-	// isExpensive is set if the delta is large although it has a base.
-	isExpensive bool
 }
 
 // NewServer returns a Server that refuses syncs until the first SetHead. It attests at once.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, versions: newVersionStore(config.Scheduler), syncingRelays: map[string]bool{}}
-	s.scheduleSync, s.spreader = s.scheduleAtReplica, replySpreader{scheduler: config.Scheduler, finishSync: s.finishSync}
-	s.rounds.minRoundTrips = map[schema.MemberID]time.Duration{}
-	for range maxWorkers {
-		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
-	}
+	s.scheduleSync, s.stats.RefreshInterval = s.scheduleAtReplica, RefreshInterval
+	s.setWorkerCount(replicaWorkerCount)
 	s.rounds.peerLimits, s.rounds.cohorts = map[schema.MemberID]*rateLimit{}, map[time.Duration][]*pendingSync{}
 	return s
+}
+
+func (s *Server) setWorkerCount(count int) {
+	s.workerCount, s.idleWorkers = count, make([][]byte, count)
 }
 
 // SetHead makes the Server serve a committed head and the name trie that its seal commits to. It
@@ -172,7 +163,6 @@ func (s *Server) AddVersion(size int64, nameTrie trie.Trie) { s.versions.addVers
 
 // Stats returns the counters.
 func (s *Server) Stats() ServerStats {
-	s.stats.RefreshInterval = s.pacer.getInterval(s.config.Scheduler.Now())
 	s.stats.StoredSelectors = s.storedSelectors.GetTotal()
 	return s.stats
 }
@@ -182,7 +172,7 @@ func (s *Server) scheduleAtReplica(pending *pendingSync) {
 	case pending.nonce == nil:
 		s.queueMiss(pending)
 		s.startWorkers()
-	case pending.isRefresh && (!pending.isNewSession || s.isPaced()):
+	case pending.isRefresh && !pending.isNewSession:
 		s.awaitCohortRound(pending)
 	default:
 		pending.phaseShift = -s.config.Scheduler.Now()%cohortInterval - cohortLead
@@ -221,7 +211,7 @@ func (s *Server) queueReplyAtBase(pending *pendingSync) {
 // which the resolver's deadline covers. The delta then holds only the added names.
 func (s *Server) queueMiss(pending *pendingSync) {
 	now := s.config.Scheduler.Now()
-	if pending.canStayAtBase() && (pending.session.hasLargeDeltas || s.isPaced() || s.advanceLimit.getDebt(now) > advanceBurst) {
+	if pending.canStayAtBase() && (s.isPaced() || s.advanceLimit.getDebt(now) > advanceBurst) {
 		s.queueReplyAtBase(pending)
 		return
 	}
@@ -237,60 +227,35 @@ func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 }
 
 func (s *Server) startWorkers() {
-	for len(s.ready)+len(s.readyReduced)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
-		batch, worker := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1]
+	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
+		batch, buffer := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1]
 		s.paceBatch(batch)
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
 		membership := s.config.Membership()
-		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, membership) }, func() {
-			s.idleWorkers = append(s.idleWorkers, worker)
-			s.recordBatchDuration(batch)
-			s.sendReplies(batch)
+		s.config.Scheduler.Go(sched.Urgent, func() { buffer = s.buildReplies(buffer, batch, membership) }, func() {
+			s.idleWorkers = append(s.idleWorkers, buffer)
+			for _, pending := range batch {
+				s.finishBuild(pending)
+				s.finishSync(pending)
+			}
 			s.startWorkers()
 		})
 	}
 }
 
-// sendReplies spreads the replies for which no lookup waits.
-func (s *Server) sendReplies(batch []*pendingSync) {
-	var cohort []*pendingSync
-	for _, pending := range batch {
-		s.finishBuild(pending)
-		if pending.isInCohort && pending.refusal == nil {
-			cohort = append(cohort, pending)
-		} else {
-			s.finishSync(pending)
-		}
-	}
-	s.spreader.addReplies(cohort)
-}
-
 // takeBatch alternates between relays and other syncs while both wait, so that a relay waits for at most one
 // batch and relays cannot starve the others.
 func (s *Server) takeBatch() []*pendingSync {
-	// A reduced sync mostly repeats one that has waited already.
-	s.ready, s.readyReduced = slices.Insert(s.ready, 0, s.readyReduced...), nil
-	s.isRelayBatch = len(s.readyForRelays) > 0 && (!s.isRelayBatch || len(s.ready) == 0)
-	if s.isRelayBatch {
-		return takeBatchFrom(&s.readyForRelays)
+	queue := &s.ready
+	if s.isRelayBatch = len(s.readyForRelays) > 0 && (!s.isRelayBatch || len(s.ready) == 0); s.isRelayBatch {
+		queue = &s.readyForRelays
 	}
-	return takeBatchFrom(&s.ready)
-}
-
-func takeBatchFrom(queue *[]*pendingSync) []*pendingSync {
 	ready := *queue
-	size := min(len(ready), max(minBatchSize, len(ready)/maxWorkers), maxBatchSize)
-	for size < min(len(ready), maxBatchSize) && ready[size].isRefresh && ready[size].hasVersionsOf(ready[size-1]) {
-		size++
-	}
+	size := min(len(ready), max(minBatchSize, len(ready)/s.workerCount), maxBatchSize)
 	batch := slices.Clone(ready[:size])
 	clear(ready[:size])
 	*queue = ready[size:]
 	return batch
-}
-
-func (p *pendingSync) hasVersionsOf(other *pendingSync) bool {
-	return p.oldSize == other.oldSize && p.head == other.head
 }
 
 func (s *Server) finishSync(pending *pendingSync) {

@@ -48,8 +48,6 @@ type Session struct {
 	pendingCount int
 	// counted is set while the session is in the Server's sessionCount.
 	counted, closed bool
-	// hasLargeDeltas is set if the last sync with a nonce was expensive.
-	hasLargeDeltas bool
 }
 
 type storedSelection struct {
@@ -117,8 +115,9 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	if server.head == nil {
 		return nil, schema.Refuse(schema.Unavailable, "replica has no committed head")
 	}
-	if server.declinesHedge(request.Hedge) {
-		return nil, ErrHedgeDeclined
+	// A resolver spells out its selection unless its last reply came from this server.
+	if request.Held != nil && server.isSaturated() && !s.closed && (s.GetRelayHost == nil || s.GetRelayHost() == "") {
+		return nil, errSaturated
 	}
 	held, found := s.findSelection(&request)
 	if !found {
@@ -139,9 +138,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	return &pendingSync{
 		SyncOptions:  request.SyncOptions,
 		claimsRelay:  request.IsRelayTier && isMirror,
-		isRefresh:    request.Nonce != nil && (len(request.Add) == 0 || server.isPaced()) && base.Len() > 0 && (!request.IsRelayTier || !isMirror),
-		isMirror:     isMirror,
-		cohortAt:     now.Truncate(cohortInterval),
+		isRefresh:    request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0 && (!request.IsRelayTier || !isMirror),
 		isNewSession: request.Held != nil,
 		session:      s,
 		nonce:        request.Nonce,
@@ -186,9 +183,7 @@ func (s *Session) finishSync(pending *pendingSync) {
 	s.server.releaseRelayPriority(pending)
 	stats := &s.server.stats
 	if pending.refusal == nil {
-		if stats.Syncs++; pending.nonce != nil {
-			s.hasLargeDeltas = pending.isExpensive
-		}
+		stats.Syncs++
 		stats.ReplyBytes += uint64(len(pending.payload))
 	} else {
 		stats.Refusals++

@@ -38,8 +38,6 @@ func (s *Server) queueSettled(pending *pendingSync) {
 		owner.settled = append(owner.settled, pending)
 	case pending.hasRelayPriority():
 		s.readyForRelays = append(s.readyForRelays, pending)
-	case pending.IsReduced:
-		s.readyReduced = append(s.readyReduced, pending)
 	default:
 		s.ready = append(s.ready, pending)
 	}

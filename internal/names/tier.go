@@ -16,9 +16,8 @@ type Transport[K comparable] interface {
 	GetMember(server K) *schema.Member
 	// ExtendChain asks server for the epochs after the host's, and calls done once the host has them.
 	ExtendChain(server K, done func(error))
-	// Sync sends a protocol.Sync. A loaded server may decline the dial if hedge is not nil. The error is
-	// as for calling.Attempt.Finish.
-	Sync(server K, payload []byte, hedge *Hedge, reply func(payload []byte, err error))
+	// Sync sends a protocol.Sync. The error is as for calling.Attempt.Finish.
+	Sync(server K, payload []byte, reply func(payload []byte, err error))
 }
 
 // A Tier is the replicas, or a host's relays.
@@ -37,42 +36,27 @@ type syncCall struct {
 	send                           func(*attempt)
 	// reject gets one of the permanent refusals of f+1 members.
 	reject func(refusal error)
-	// rateHedge is nil for a call at relays.
-	rateHedge func(member schema.MemberID, hasDeclined bool) calling.Urgency
 }
 
 // An attempt is a calling.Attempt with the Transport's methods for its server.
 type attempt struct {
 	server any
 	// member is nil for a relay.
-	member *schema.Member
-	// hedge is nil unless the attempt is optional.
-	hedge               *Hedge
+	member              *schema.Member
 	hasEnded, isAtRelay bool
 	// startedAt is the time of the latest request.
-	startedAt         time.Duration
-	sync              func(payload []byte, reply func([]byte, error))
-	extendChain       func(done func(error))
-	reportLateFailure func(error)
-	// replacePrimary prefers server to primary, which is of the same Tier.
-	replacePrimary func(primary any)
-	finish         func(error)
+	startedAt   time.Duration
+	sync        func(payload []byte, reply func([]byte, error))
+	extendChain func(done func(error))
+	finish      func(error)
 }
 
 type tier[K comparable] struct{ Transport[K] }
-
-func (t tier[K]) countServers() int { return len(t.GetCaller().RankReplicas()) }
 
 func (t tier[K]) startCall(call syncCall) (cancel func()) {
 	started := &calling.Call[K]{
 		MinTimeout: call.firstHedgeDelay, HedgeInterval: call.hedgeInterval, MaxAttempts: call.maxAttempts,
 		Reject: func(refusals []calling.Failure[K]) { call.reject(refusals[0].Err) },
-		GetUrgency: func(server K, hasDeclined bool) calling.Urgency {
-			if member := t.GetMember(server); member != nil && call.rateHedge != nil {
-				return call.rateHedge(member.ID, hasDeclined)
-			}
-			return calling.Ordinary
-		},
 		Send: func(chosen *calling.Attempt[K]) func() {
 			a := t.bindAttempt(chosen)
 			call.send(a)
@@ -85,25 +69,15 @@ func (t tier[K]) startCall(call syncCall) (cancel func()) {
 
 func (t tier[K]) bindAttempt(chosen *calling.Attempt[K]) *attempt {
 	server := chosen.Replica
-	bound := &attempt{
+	return &attempt{
 		server: server, member: t.GetMember(server),
-		extendChain:       func(done func(error)) { t.ExtendChain(server, done) },
-		reportLateFailure: func(err error) { t.GetCaller().ReportFailure(server, err) },
-		finish:            func(err error) { chosen.Finish(t.getMemberID(server), err) },
+		sync:        func(payload []byte, reply func([]byte, error)) { t.Sync(server, payload, reply) },
+		extendChain: func(done func(error)) { t.ExtendChain(server, done) },
+		finish:      func(err error) { chosen.Finish(t.getMemberID(server), err) },
 	}
-	bound.sync = func(payload []byte, reply func([]byte, error)) { t.Sync(server, payload, bound.hedge, reply) }
-	bound.replacePrimary = func(primary any) {
-		key, _ := primary.(K)
-		t.GetCaller().ReplacePrimary(key, server)
-	}
-	if chosen.IsOptional {
-		bound.hedge = &Hedge{
-			Primary:   t.getMemberID(t.GetCaller().GetPrimary()),
-			IsOverdue: chosen.Urgency == calling.Overdue, IsLate: chosen.Urgency == calling.Late,
-		}
-	}
-	return bound
 }
+
+func (t tier[K]) countServers() int { return len(t.GetCaller().RankReplicas()) }
 
 func (t tier[K]) getMemberID(server K) schema.MemberID {
 	if member := t.GetMember(server); member != nil {

@@ -40,11 +40,9 @@ type transition struct {
 type update struct {
 	view *view
 	// retired and created are the records that only the old and only the new view holds.
-	retired, created []*Record
-	refreshInterval  time.Duration
-	// isOverloaded is the server's own claim.
-	isOverloaded bool
-	replyLength  int
+	retired, created           []*Record
+	startedAt, refreshInterval time.Duration
+	replyLength                int
 	// A Relay passes on the reply's proofs.
 	freshness   *verify.FreshnessProof
 	consistency schema.Proof
@@ -69,7 +67,7 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	}
 	result := &update{
 		view: &next, freshness: reply.Freshness, consistency: reply.Consistency,
-		refreshInterval: reply.GetRefreshInterval(), isOverloaded: reply.IsOverloaded, replyLength: len(payload),
+		startedAt: t.startedAt, refreshInterval: reply.GetRefreshInterval(), replyLength: len(payload),
 	}
 	err = t.applyProofs(chain, &reply, result)
 	if err != nil {

@@ -29,9 +29,9 @@ type CoreConfig struct {
 	Entropy io.Reader
 	// GetAddress returns the address that a granted relay registers, given that of a replica. It runs off the loop.
 	GetAddress func(replicaAddress string) (netip.AddrPort, error)
-	// IsCongested and DeclinesHedge are those of names.ServerConfig.
-	IsCongested   func() bool
-	DeclinesHedge func(names.Hedge) bool
+	// WorkerCount and IsCongested are as for names.NewRelay.
+	WorkerCount int
+	IsCongested func() bool
 	Faults
 }
 
@@ -61,7 +61,7 @@ type Core struct {
 // NewCore returns a Core whose mirror starts to sync, and that registers itself if its host is granted to.
 func NewCore(config CoreConfig) (_ *Core, err error) {
 	c, upstream := &Core{config: config, host: config.Host}, config.Host.NewUpstream()
-	if c.names, err = names.NewRelay(c.host.Scheduler, upstream, config.Entropy, config.IsCongested, config.DeclinesHedge); err != nil {
+	if c.names, err = names.NewRelay(c.host.Scheduler, upstream, config.Entropy, config.WorkerCount, config.IsCongested); err != nil {
 		return nil, err
 	}
 	c.host.Trust.Losses.Subscribe(func(loss trust.Loss) { c.names.DropHead(loss.ContainsHead) })

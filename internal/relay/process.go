@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/blocking"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
@@ -128,8 +128,8 @@ func (p *process) startService(ctx context.Context, listener net.Listener) (err 
 		GetAddress: func(replicaAddress string) (netip.AddrPort, error) {
 			return completeAddress(ctx, advertised, replicaAddress)
 		},
-		IsCongested:   func() bool { return s.server.IsCongested() },
-		DeclinesHedge: func(names.Hedge) bool { return s.server.DeclinesHedge(transport.Hedge{IsSync: true}) },
+		IsCongested: func() bool { return s.server.IsCongested() },
+		WorkerCount: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -13,9 +12,6 @@ func (s *Session) serveSync(c *call, sync *protocol.Sync) {
 		s.conn.EnableSampling(string(c.Key[:]))
 	}
 	s.names.HandleSync(sync.Payload, func(payload []byte, refusal *schema.Refusal) {
-		if refusal == names.ErrHedgeDeclined {
-			s.conn.DiscardSync()
-		}
 		if refusal != nil {
 			c.Refuse(refusal)
 			return

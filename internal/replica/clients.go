@@ -111,14 +111,9 @@ func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
 }
 
 func (c *clientConnection) sendReply(frame protocol.Frame) {
-	switch reply := frame.Message.(type) {
-	case *protocol.SignedRefusal:
+	switch frame.Message.(type) {
+	case *protocol.SignedRefusal, *protocol.Refused:
 		c.chargeRefusal()
-	case *protocol.Refused:
-		c.chargeRefusal()
-		if reply.Refusal == *names.ErrHedgeDeclined {
-			c.conn.DiscardSync()
-		}
 	}
 	c.replies.Send(frame)
 }

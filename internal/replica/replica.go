@@ -117,7 +117,6 @@ func runProcess(
 	go tuneCollector(p.ctx, isStormPossible.Load)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
 	p.node, p.inbox, err = options.Open(node.Config{
-		DeclinesHedge: p.network.declinesSyncHedge,
 
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },

@@ -101,13 +101,13 @@ var mutants = []mutant{
 	},
 	{
 		"refreshes share no round", "internal/names/server.go",
-		"case pending.isRefresh && (!pending.isNewSession || s.isPaced()):", "case false:",
+		"case pending.isRefresh && !pending.isNewSession:", "case false:",
 		"internal/names", "LargeDeltasShareRounds",
 	},
 	{
-		"a miss advances a resolver with large deltas", "internal/names/server.go",
-		"pending.session.hasLargeDeltas || s.isPaced() || s.advanceLimit", "s.isPaced() || s.advanceLimit",
-		"internal/names", "LargeDeltasShareRounds",
+		"a saturated server takes further resolvers", "internal/names/load.go",
+		"s.getQueueDelay() > maxQueueDelay || ", "",
+		"internal/names", "SaturatedServer",
 	},
 	{
 		"a message overtakes those of a later connection", "internal/net/transport/deliveryorder.go",

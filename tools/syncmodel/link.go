@@ -44,9 +44,9 @@ type linkClient struct {
 	link *link
 }
 
-func (c linkClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+func (c linkClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
 	if member == 1 {
-		c.Client.Sync(member, payload, hedge, func(payload []byte, err error) {
+		c.Client.Sync(member, payload, func(payload []byte, err error) {
 			c.link.sendMessage(len(payload), func() { reply(payload, err) })
 		})
 	}

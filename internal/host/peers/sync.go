@@ -6,7 +6,6 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -35,12 +34,8 @@ func (syncTransport) ExtendChain(server *Peer, done func(error)) {
 	server.Connect().Session.SyncChain(server.set.env.Lifetime, done)
 }
 
-func (syncTransport) Sync(server *Peer, payload []byte, hedge *names.Hedge, done func([]byte, error)) {
-	var dialHedge *transport.Hedge
-	if hedge != nil {
-		dialHedge = &transport.Hedge{Primary: hedge.Primary, IsSync: true, IsOverdue: hedge.IsOverdue, IsLate: hedge.IsLate}
-	}
+func (syncTransport) Sync(server *Peer, payload []byte, done func([]byte, error)) {
 	scope := server.set.env.Lifetime.WithTimeout(silenceTimeout)
 	done = env.CloseBefore(scope, done)
-	trust.CallPeer(scope, server.getConnection(dialHedge), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
+	trust.CallPeer(scope, server.getConnection(nil), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
 }

@@ -70,8 +70,6 @@ type Config struct {
 	// OnFailure is called once, on the loop, when the Node has stopped for good. It then answers only
 	// calls for its status and for what is already signed.
 	OnFailure func(error)
-	// DeclinesHedge is that of names.ServerConfig.
-	DeclinesHedge func(names.Hedge) bool
 }
 
 // A Node is one replica. Unless a method says otherwise, call it on the loop.
@@ -232,8 +230,6 @@ func (n *Node) stopOnError(err error) bool {
 
 func (n *Node) newNameServer() *names.Server {
 	return names.NewServer(names.ServerConfig{
-		DeclinesHedge: n.config.DeclinesHedge,
-
 		Scheduler:        n.scheduler,
 		GetSigningDomain: n.chain.GetSigningDomain, // a new generation opens a new Node
 		Self:             func() schema.MemberID { return n.peers.GetSelf() },

@@ -16,7 +16,6 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/calling"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
@@ -97,11 +96,6 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration, edits ...func(*n
 			Send:        func(to schema.MemberID, payload []byte) { c.sendToPeer(replica.ID, c.Replicas[to-1], payload) },
 			OnPeerAhead: func(schema.MemberID, int64) { replica.AheadHints++ },
 			IsCongested: func() bool { return replica.IsCongested },
-			DeclinesHedge: func(hedge names.Hedge) bool {
-				isLoaded := replica.IsCongested && (!hedge.IsOverdue || replica.ReplyDelay > names.MaxStaleness/2) &&
-					(!hedge.IsLate || replica.ReplyDelay > transport.MaxLateHedgeLatency)
-				return isLoaded && (hedge.Primary == 0 || !c.Replicas[hedge.Primary-1].Down)
-			},
 		}
 		for _, edit := range edits {
 			edit(&config)
@@ -188,8 +182,10 @@ type Client struct {
 	// IsPartitioned discards the requests to replicas.
 	IsPartitioned bool
 
-	cluster *Cluster
-	caller  *calling.Caller[schema.MemberID]
+	// relayHost is empty unless the Client is that of a relay.
+	relayHost string
+	cluster   *Cluster
+	caller    *calling.Caller[schema.MemberID]
 	// usedAt holds the time of the last sync to each member.
 	usedAt   map[schema.MemberID]time.Duration
 	chain    *verify.Chain
@@ -263,7 +259,7 @@ func (c *Client) GetCaller() *calling.Caller[schema.MemberID] { return c.caller 
 func (c *Client) GetMember(id schema.MemberID) *schema.Member { return c.chain.Latest().ByID(id) }
 
 // Sync implements names.Transport.
-func (c *Client) Sync(member schema.MemberID, payload []byte, _ *names.Hedge, reply func([]byte, error)) {
+func (c *Client) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
 	c.SyncCount++
 	c.usedAt[member] = c.cluster.Scheduler.Now() + 7*time.Second // A connection awaits a reply for 10 s.
 	if c.IsPartitioned {
@@ -277,6 +273,7 @@ func (c *Client) Sync(member schema.MemberID, payload []byte, _ *names.Hedge, re
 	c.deliverSync(&replica.Faults, payload, receiveReply, func() *names.Session {
 		if c.sessions[member] == nil {
 			c.sessions[member] = replica.Server.NewSession()
+			c.sessions[member].GetRelayHost = func() string { return c.relayHost }
 		}
 		return c.sessions[member]
 	})

@@ -15,7 +15,7 @@ func (c *Cluster) NewDiscoveringResolver(datacenter string, hostKey schema.Publi
 		for index, address := range names.RankRelays(endpoints, hostKey) {
 			relays = append(relays, calling.Replica[*Relay]{Key: byAddress[address], Rank: index})
 		}
-		transport.caller.SetReplicas(relays, names.MaxRelayAttempts-1)
+		transport.caller.SetReplicas(relays, 1)
 		if len(relays) == 0 {
 			resolver.SetRelays(nil)
 		} else {

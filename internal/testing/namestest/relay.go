@@ -1,6 +1,7 @@
 package namestest
 
 import (
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/lomafreight/septet/internal/names"
@@ -29,9 +30,9 @@ func (c *Cluster) RestartRelay(relay *Relay) {
 		relay.Upstream.IsPartitioned = true
 	}
 	*relay = Relay{Upstream: c.newClient()}
+	relay.Upstream.relayHost = fmt.Sprint("relay", c.clientCount)
 	var err error
-	relay.Relay, err = names.NewRelay(c.Scheduler, relay.Upstream, c.newRandom(), func() bool { return relay.IsCongested },
-		func(names.Hedge) bool { return relay.IsCongested })
+	relay.Relay, err = names.NewRelay(c.Scheduler, relay.Upstream, c.newRandom(), 2, func() bool { return relay.IsCongested })
 	if err != nil {
 		panic(err)
 	}
@@ -56,13 +57,13 @@ type relayTransport struct {
 func newRelayTransport(client *Client, relays []*Relay) *relayTransport {
 	r := &relayTransport{client: client, sessions: map[*names.Relay]*names.Session{}}
 	var servers []calling.Replica[*Relay]
-	for _, relay := range relays {
-		servers = append(servers, calling.Replica[*Relay]{Key: relay})
+	for rank, relay := range relays {
+		servers = append(servers, calling.Replica[*Relay]{Key: relay, Rank: rank})
 	}
 	r.caller = calling.New(calling.Config[*Relay]{
 		Scheduler: client.cluster.Scheduler, Random: rand.New(client.cluster.newRandom()),
 		GetConnectionState: func(*Relay) calling.ConnectionState { return calling.Connected }, Disconnect: func(*Relay) {},
-	}, servers, names.MaxRelayAttempts-1)
+	}, servers, 1)
 	return r
 }
 
@@ -79,7 +80,7 @@ func (r *relayTransport) ExtendChain(relay *Relay, done func(error)) {
 	})
 }
 
-func (r *relayTransport) Sync(relay *Relay, payload []byte, _ *names.Hedge, reply func([]byte, error)) {
+func (r *relayTransport) Sync(relay *Relay, payload []byte, reply func([]byte, error)) {
 	r.client.deliverSync(&relay.Faults, payload, reply, func() *names.Session {
 		if r.sessions[relay.Relay] == nil {
 			r.sessions[relay.Relay] = relay.NewSession()

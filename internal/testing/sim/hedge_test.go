@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -60,22 +58,4 @@ func TestHedgeIsServedOnlyIfTheReplicasOwnQueueIsShort(t *testing.T) {
 	}
 	require(t, cluster.RunFor(3*cluster.Network.MaxDelay)) // the backlog is now in proposals, which the leader controls
 	expectCertificate(sendHedge(second, workload, request))
-}
-
-func TestNodeDeclinesOnlyOptionalSyncs(t *testing.T) {
-	cluster, workload := bootCluster(t)
-	replica := cluster.Replicas[3]
-	replica.declinesHedges = true
-	for _, hedge := range []*names.Hedge{nil, {}} {
-		isDeclined := false
-		session := replica.Node.NewSession(schema.PublicKeyOf(workload.Key), func(frame protocol.Frame) {
-			refused, isRefused := frame.Message.(*protocol.Refused)
-			isDeclined = isRefused && refused.Refusal == *names.ErrHedgeDeclined
-		})
-		request := names.SyncRequest{SyncOptions: names.SyncOptions{Hedge: hedge}}
-		session.Handle(protocol.Frame{CallID: 1, Message: &protocol.Sync{Payload: wire.Marshal(&request)}})
-		if isDeclined != (hedge != nil) {
-			t.Errorf("sync with hedge %v is declined: %v", hedge, isDeclined)
-		}
-	}
 }

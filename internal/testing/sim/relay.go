@@ -10,7 +10,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/relay"
 	"github.com/lomafreight/septet/internal/testing/liar/relayliar"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -76,7 +75,7 @@ func (r *Relay) Start() {
 	r.Core = testutil.Must(relay.NewCore(relay.CoreConfig{
 		Host: r.Client.Host, Entropy: r.cluster.entropy, Faults: r.liar.GetFaults(),
 		GetAddress:  func(string) (netip.AddrPort, error) { return netip.ParseAddrPort(r.Address) },
-		IsCongested: func() bool { return false }, DeclinesHedge: func(names.Hedge) bool { return false },
+		IsCongested: func() bool { return false }, WorkerCount: 2,
 	}))
 }
 

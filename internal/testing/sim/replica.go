@@ -10,7 +10,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/names"
 	replicacommit "github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/node"
@@ -56,8 +55,6 @@ type Replica struct {
 	branch                      *branch
 	logSize                     int64
 	hasLostData, hasBeenLearner bool
-	// declinesHedges replaces the admission of package transport.
-	declinesHedges bool
 }
 
 // AddReplica initializes a machine, as `septet replica init` does.
@@ -94,7 +91,6 @@ func (r *Replica) Start() {
 	opened, err := liar.Open(node.Config{
 		Name: r.Name, Genesis: c.Genesis, KeyDirectory: r.Keys, DataDirectory: r.Data, PeerHints: hints,
 		Scheduler: p, Network: p, Random: c.entropy, Logger: r.newLogger(), OnFailure: r.fail,
-		DeclinesHedge: func(names.Hedge) bool { return r.declinesHedges },
 	})
 	if err != nil {
 		r.fail(err)

@@ -1,7 +1,6 @@
 package names_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -13,7 +12,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// loadedLatency makes a replica decline hedges, and keeps its own resolvers fresh.
+// loadedLatency is that of a loaded replica.
 const loadedLatency = 900 * time.Millisecond
 
 // A dialingClient has no connection to a member until that has accepted a sync.
@@ -23,7 +22,7 @@ type dialingClient struct {
 	states map[schema.MemberID]calling.ConnectionState
 	// The members up to lastRefusingMember refuse every sync.
 	lastRefusingMember schema.MemberID
-	// If isRacing, member 1 withholds its reply until an overdue hedge starts.
+	// If isRacing, member 1 withholds its reply until a hedge starts.
 	isRacing     bool
 	releaseReply func()
 	fixture      *fixture
@@ -48,18 +47,16 @@ func newDialingResolver(f *fixture, seed byte) (*names.Resolver, *dialingClient)
 
 func (c *dialingClient) GetCaller() *calling.Caller[schema.MemberID] { return c.caller }
 
-func (c *dialingClient) Sync(member schema.MemberID, payload []byte, hedge *names.Hedge, reply func([]byte, error)) {
+func (c *dialingClient) Sync(member schema.MemberID, payload []byte, reply func([]byte, error)) {
 	if c.states[member] != calling.Connected {
 		c.dialCount++
 	}
-	if hedge != nil && hedge.IsOverdue {
+	if member != 1 {
 		c.fixture.clock.After(0, c.releaseReply)
 		c.releaseReply = func() {}
 	}
-	c.Client.Sync(member, payload, hedge, func(payload []byte, err error) {
-		if refusal, _ := errors.AsType[*schema.Refusal](err); refusal == nil || refusal.Code != schema.Overloaded {
-			c.states[member] = calling.Connected
-		}
+	c.Client.Sync(member, payload, func(payload []byte, err error) {
+		c.states[member] = calling.Connected
 		if member <= c.lastRefusingMember {
 			payload, err = nil, schema.Refuse(schema.Unavailable, "no quorum")
 		}
@@ -109,23 +106,24 @@ var liarFaults = map[string]func(*fixture, *dialingClient){
 
 func TestLiarsCannotHoldAResolverUnderALastingLoad(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct{ latency, maxLongest, maxTotal time.Duration }{
-		{500 * time.Millisecond, 0, 0},
-		{loadedLatency, 500 * time.Millisecond, time.Second},
-		{2 * loadedLatency, 15 * time.Second, time.Minute}, // Late hedges are declined too.
-	} {
-		t.Run(test.latency.String(), func(t *testing.T) {
+	for _, latency := range []time.Duration{500 * time.Millisecond, loadedLatency, 2 * loadedLatency} {
+		t.Run(latency.String(), func(t *testing.T) {
 			t.Parallel()
 			for name, startFault := range liarFaults {
 				for seed := range byte(3) {
 					f := newFixture(t, names.ResolverConfig{})
 					resolver, client := newDialingResolver(f, seed)
 					f.clock.RunFor(3 * time.Second)
-					f.setLoad(test.latency)
+					f.setLoad(latency)
 					f.clock.RunFor(time.Duration(seed) * 2300 * time.Millisecond) // The resolver becomes paced.
 					startFault(f, client)
-					if longest, total := f.measureStaleness(resolver, 3*time.Minute); longest > test.maxLongest || total > test.maxTotal {
-						t.Errorf("%s, seed %d: stale for %v at once and %v in total, expected at most %v and %v", name, seed, longest, total, test.maxLongest, test.maxTotal)
+					// A refusal ends a sync after 3 s. At the start of the load, that is just before the reply to its second hedge.
+					var maxTotal time.Duration
+					if name == "two refuse" && latency > loadedLatency && seed == 0 {
+						maxTotal = 1500 * time.Millisecond
+					}
+					if longest, total := f.measureStaleness(resolver, 3*time.Minute); total > maxTotal {
+						t.Errorf("%s, seed %d: stale for %v at once and %v in total, expected at most %v", name, seed, longest, total, maxTotal)
 					}
 				}
 			}
@@ -133,19 +131,7 @@ func TestLiarsCannotHoldAResolverUnderALastingLoad(t *testing.T) {
 	}
 }
 
-func TestSilentLiarDoesNotMakeItsResolverStaleUnderLoad(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, names.ResolverConfig{})
-	resolver, _ := newDialingResolver(f, 0)
-	f.clock.RunFor(3 * time.Second)
-	f.setLoad(loadedLatency)
-	f.Replicas[0].ReplyDelay = time.Hour
-	if _, total := f.measureStaleness(resolver, time.Minute); total > 0 {
-		t.Errorf("the resolver was stale for %v, expected 0s", total)
-	}
-}
-
-func TestOverdueHedgeThatOutlastsItsSyncMovesTheResolver(t *testing.T) {
+func TestHedgeThatOutlastsItsSyncMovesTheResolver(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, names.ResolverConfig{})
 	resolver, client := newDialingResolver(f, 0)
@@ -160,34 +146,15 @@ func TestOverdueHedgeThatOutlastsItsSyncMovesTheResolver(t *testing.T) {
 func TestSaturatedClusterGetsFewDialsFromAResolver(t *testing.T) {
 	t.Parallel()
 	const duration = 2 * time.Minute
-	// A fresh resolver waits for its declines to lapse, and a stale one for its hedges to become overdue.
-	for latency, interval := range map[time.Duration]time.Duration{2 * loadedLatency: 15 * time.Second, 4 * time.Second: names.MaxStaleness, 6 * time.Second: names.MaxStaleness} {
+	for _, latency := range []time.Duration{2 * loadedLatency, 4 * time.Second, 6 * time.Second} {
 		f := newFixture(t, names.ResolverConfig{})
 		_, client := newDialingResolver(f, 0)
 		f.clock.RunFor(3 * time.Second)
 		f.setLoad(latency)
 		client.dialCount = 0
 		f.clock.RunFor(duration)
-		if expected := 2 * int(duration/interval); client.dialCount > expected || len(client.states) != 1 {
-			t.Errorf("latency %v: %d dials left %d connections, expected at most %d, and 1", latency, client.dialCount, len(client.states), expected)
-		}
-	}
-}
-
-func TestPastStalenessMakesNoHedgeOverdueInALaterLoad(t *testing.T) {
-	for seed := range byte(5) {
-		f := newFixture(t, names.ResolverConfig{})
-		newDialingResolver(f, seed)
-		f.clock.RunFor(3 * time.Second)
-		f.setLoad(6 * time.Second)
-		f.clock.RunFor(time.Duration(20+seed) * time.Second)
-		f.setLoad(0)
-		f.clock.RunFor(70 * time.Second)
-		expected := f.Replicas[1].Server.Stats().Syncs
-		f.setLoad(2 * loadedLatency)
-		f.clock.RunFor(30 * time.Second)
-		if count := f.Replicas[1].Server.Stats().Syncs; count != expected {
-			t.Errorf("seed %d: the second replica has served %d syncs, expected %d", seed, count, expected)
+		if expected := 8; client.dialCount > expected || len(client.states) > 3 {
+			t.Errorf("latency %v: %d dials left %d connections, expected at most %d, and 3", latency, client.dialCount, len(client.states), expected)
 		}
 	}
 }
