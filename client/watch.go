@@ -15,8 +15,8 @@ import (
 // change, including ErrNotFresh. A slow callback misses intermediate answers. Watch returns when
 // ctx ends or the client is closed.
 //
-// The endpoints in the client's datacenter come first. If query names only a service, and that is large, they are those
-// from which Dial chooses, and the others are the remote ones of Lookup. Such a watch counts twice towards ErrOverloaded.
+// The endpoints in the client's datacenter come first. If query selects a large service, a port of one or a large alias, they are
+// a subset of that datacenter's, as for Dial, and the others are the remote ones of Resolve. Such a watch counts twice towards ErrOverloaded.
 func (c *Client) Watch(ctx context.Context, query Query, callback func(Answer, error)) error {
 	// Nothing is local to a datacenter that is not a label.
 	mayHaveLocalSubset := !query.All && schema.ValidateLabel("datacenter", c.inner.GetConfig().Datacenter) == nil

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/schema"
 )
@@ -80,6 +81,18 @@ func TestFirstAnswerOfAWatchHasTheLocalEndpointsFirst(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestWatchOfAPortOrAnAliasHasTheLocalEndpointsFirst(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	cluster.AddLargeService(slices.Concat(makeEndpoints("r1", 1, 10), makeEndpoints("r2", 1, 900)),
+		nametrie.Section{Kind: nametrie.Port, Label: "grpc"}, nametrie.Section{Kind: nametrie.Alias, Label: "wiki"})
+	for _, query := range []client.Query{{Service: "web", Port: "grpc"}, {Service: "@wiki"}} {
+		first := startWatch(ctx, t, newClient(t, cluster), query)("an answer", func(watchResult) bool { return true })
+		if first.err != nil || first.countLocal() != 10 || len(first.Endpoints) == 10 {
+			t.Errorf("%+v: %d of %d endpoints are local with error %v, expected 10 and remote ones", query, first.countLocal(), len(first.Endpoints), first.err)
+		}
 	}
 }
 

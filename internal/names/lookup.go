@@ -38,10 +38,10 @@ type Query struct {
 	All bool
 	// AllowStale accepts signed data whose freshness no quorum has confirmed.
 	AllowStale bool
-	// At most one of the next three is set. They need state version 2.
+	// The next three need state version 2, and Withdrawn excludes the other two.
 	// Port selects the endpoints that have that named port, with its number in their addresses.
 	Port string
-	// Datacenter selects the endpoints there of a service that has more than 48.
+	// Datacenter selects the endpoints there of a service or alias that has more than 48. For an alias or with Port, it needs state version 4.
 	Datacenter string
 	// Withdrawn selects the endpoints that other queries omit, because they are unhealthy or their host is down.
 	Withdrawn bool

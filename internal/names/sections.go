@@ -10,36 +10,39 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-func (q Query) getSection() nametrie.Section {
-	switch {
+func (q Query) getSection() (section nametrie.Section) {
+	switch alias, isAlias := strings.CutPrefix(q.Service, schema.AliasPrefix); {
 	case q.Withdrawn:
 		return nametrie.Section{Kind: nametrie.Withdrawn}
 	case q.Port != "":
-		return nametrie.Section{Kind: nametrie.Port, Label: q.Port}
-	case q.Datacenter != "":
-		return nametrie.Section{Kind: nametrie.Local, Label: q.Datacenter}
-	default:
-		return nametrie.Section{}
+		section = nametrie.Section{Kind: nametrie.Port, Label: q.Port}
+	case isAlias:
+		section = nametrie.Section{Kind: nametrie.Alias, Label: alias}
 	}
+	if q.Datacenter != "" {
+		return section.GetLocal(q.Datacenter)
+	}
+	return section
 }
 
 // getSectionQuery returns the query for a sample of the section that holds leaf.
 func getSectionQuery(leaf *nametrie.Leaf) Query {
-	switch leaf.Section.Kind {
+	section, datacenter := leaf.Section.SplitLocal()
+	query := Query{Service: leaf.Service, Datacenter: datacenter, Withdrawn: section.Kind == nametrie.Withdrawn}
+	switch section.Kind {
 	case nametrie.Port:
-		return Query{Service: leaf.Service, Port: leaf.Section.Label}
+		query.Port = section.Label
 	case nametrie.Alias:
-		return Query{Service: schema.AliasPrefix + leaf.Section.Label}
-	case nametrie.Local:
-		return Query{Service: leaf.Service, Datacenter: leaf.Section.Label}
-	default:
-		return Query{Service: leaf.Service, Withdrawn: leaf.Section.Kind == nametrie.Withdrawn}
+		query.Service = schema.AliasPrefix + section.Label
 	}
+	return query
 }
 
-func (q Query) matchesLeaf(leaf *nametrie.Leaf) bool {
-	section := getSectionQuery(leaf)
-	return section.Service == q.Service && section.getSection() == q.getSection() && (q.Instance == "" || q.Instance == leaf.Instance)
+func (q Query) isAlias() bool { return strings.HasPrefix(q.Service, schema.AliasPrefix) }
+
+// matchesLeaf takes the result of getSection.
+func (q Query) matchesLeaf(section nametrie.Section, leaf *nametrie.Leaf) bool {
+	return leaf.Section == section && (leaf.Service == q.Service || q.isAlias()) && (q.Instance == "" || q.Instance == leaf.Instance)
 }
 
 func (q Query) validateService() error {
@@ -49,24 +52,24 @@ func (q Query) validateService() error {
 		return schema.ValidateLabel("member name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
 	case !isAlias:
 		return schema.ValidateService(q.Service)
-	case q.Instance != "" || q.getSection().Kind != nametrie.Members:
-		return invalid.Errorf("a query of an alias cannot select an instance, a port, a datacenter or withdrawn endpoints")
+	case q.Instance != "" || q.Port != "" || q.Withdrawn:
+		return invalid.Errorf("a query of an alias cannot select an instance, a port or withdrawn endpoints")
 	default:
 		return schema.ValidateAlias(alias)
 	}
 }
 
-func (q Query) validateSection() error {
-	switch {
-	case q.Port == "" && q.Datacenter == "":
-		return nil
-	case q.Withdrawn || q.Port != "" && q.Datacenter != "":
-		return invalid.Errorf("query sets several of Port, Datacenter and Withdrawn, expected at most one")
-	case q.Port != "":
-		return schema.ValidateLabel("port name", q.Port)
-	default:
-		return schema.ValidateLabel("datacenter", q.Datacenter)
+func (q Query) validateSection() (err error) {
+	if q.Withdrawn && q.Port+q.Datacenter != "" {
+		return invalid.Errorf("query sets Withdrawn together with Port or Datacenter")
 	}
+	if q.Port != "" {
+		err = schema.ValidateLabel("port name", q.Port)
+	}
+	if err == nil && q.Datacenter != "" {
+		err = schema.ValidateLabel("datacenter", q.Datacenter)
+	}
+	return err
 }
 
 // A LookupFunc is the Lookup or the Resolve of a resolver. Its methods combine the sections of a service.
@@ -121,7 +124,7 @@ func (lookup LookupFunc) LookUpWithdrawn(query Query) (answer Answer, isWithdraw
 }
 
 func (q Query) canBeWithdrawn() bool {
-	return q.getSection().Kind == nametrie.Members && !strings.HasPrefix(q.Service, schema.AliasPrefix) && !strings.HasSuffix(q.Service, schema.ReplicaSuffix)
+	return q.getSection().Kind == nametrie.Members && !strings.HasSuffix(q.Service, schema.ReplicaSuffix)
 }
 
 // LookUpName also finds an instance that is not a member of its service.
@@ -136,18 +139,24 @@ func (lookup LookupFunc) LookUpName(query Query) (Answer, error) {
 // minLocalSubsetSize is the number of local endpoints from which the subset of a large service needs no others.
 const minLocalSubsetSize = 16
 
-func (q Query) selectsMembers() bool {
-	return q.Instance == "" && q.getSection().Kind == nametrie.Members && !strings.HasPrefix(q.Service, schema.AliasPrefix)
+// isSplitByDatacenter reports whether the endpoints of q, if they are many, are also held by datacenter from some state version on.
+func (q Query) isSplitByDatacenter() bool {
+	return q.Instance == "" && q.Datacenter == "" && !q.Withdrawn
 }
 
-// HasLocalSections reports whether, under head, the endpoints of q are also held by datacenter and counted by address family.
+// HasLocalSections reports whether, under head, the endpoints of q are also held by datacenter.
 func (q Query) HasLocalSections(head *schema.Head) bool {
-	return head.Seal.StateVersion > 1 && q.selectsMembers()
+	return q.isSplitByDatacenter() && (head.Seal.StateVersion > 3 || head.Seal.StateVersion > 1 && q.Port == "" && !q.isAlias())
+}
+
+// HasCountedFamilies reports whether, under head, DualStackQuery lists the service of q if q can have both address families.
+func (q Query) HasCountedFamilies(head *schema.Head) bool {
+	return q.isSplitByDatacenter() && head.Seal.StateVersion > 1 && !q.isAlias()
 }
 
 // FindLocalSubset returns the subset of a large service in datacenter, if that is all that LookUpNearby would return.
 func (lookup LookupFunc) FindLocalSubset(query Query, datacenter string) (local Answer, suffices bool) {
-	if datacenter == "" || !query.selectsMembers() {
+	if datacenter == "" || !query.isSplitByDatacenter() {
 		return Answer{}, false
 	}
 	query.Datacenter = datacenter

@@ -103,9 +103,10 @@ func (v *view) buildRecord(query Query, selector delta.Selector, previous *Recor
 func (r *Record) decodeOnce() {
 	r.decoding.Do(func() {
 		r.Endpoints = make([]schema.Endpoint, 0, r.leafCount)
+		section := r.query.getSection()
 		for rest := r.values; rest != ""; {
 			end := 2 + int(rest[0])<<8 + int(rest[1])
-			if leaf, ok := nametrie.ParseLeaf(rest[2:end]); ok && r.query.matchesLeaf(&leaf) {
+			if leaf, ok := nametrie.ParseLeaf(rest[2:end]); ok && r.query.matchesLeaf(section, &leaf) {
 				r.Endpoints = append(r.Endpoints, leaf.Endpoint)
 			}
 			rest = rest[end:]

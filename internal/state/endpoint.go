@@ -38,6 +38,8 @@ type serviceLayout struct {
 	keepsDownHosts bool
 	// isLarge is set if a resolver holds only a sample of the members.
 	isLarge bool
+	// hasLocalPortsAndAliases is isLarge from the state version on that has those sections.
+	hasLocalPortsAndAliases bool
 }
 
 func (c *endpointCounts) countMembers() familyCounts {
@@ -48,9 +50,10 @@ func (c *endpointCounts) countMembers() familyCounts {
 }
 
 func (c *endpointCounts) getLayout(rules *Rules) serviceLayout {
+	isLarge := rules.SamplesLargeServices && c.countMembers().getTotal() > nametrie.SampleSize
 	return serviceLayout{
 		keepsDownHosts: c.countMembers() != c[statusUp],
-		isLarge:        rules.SamplesLargeServices && c.countMembers().getTotal() > nametrie.SampleSize,
+		isLarge:        isLarge, hasLocalPortsAndAliases: isLarge && rules.HasLocalPortsAndAliases,
 	}
 }
 
@@ -61,9 +64,11 @@ func (c *endpointCounts) isListedAsDualStack(rules *Rules) bool {
 
 // appendLeaves appends the leaves of an instance whose host is in datacenter, under the service or alias name.
 func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string, layout serviceLayout) []nametrie.Leaf {
-	addLeaf := func(kind nametrie.SectionKind, label, address string) {
-		endpoint := schema.Endpoint{InstanceName: i.Name, Address: address, Datacenter: datacenter}
-		leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: nametrie.Section{Kind: kind, Label: label}})
+	addLeaves := func(kind nametrie.SectionKind, label, address string, hasLocalCopy bool) {
+		endpoint, section := schema.Endpoint{InstanceName: i.Name, Address: address, Datacenter: datacenter}, nametrie.Section{Kind: kind, Label: label}
+		if leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: section}); hasLocalCopy {
+			leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: section.GetLocal(datacenter)})
+		}
 	}
 	if !i.hasEndpointUnder(name) {
 		return leaves
@@ -71,20 +76,17 @@ func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string,
 	isMember := i.getStatus() == statusUp || i.getStatus() == statusHostDown && layout.keepsDownHosts
 	if alias, isAlias := strings.CutPrefix(name, schema.AliasPrefix); isAlias {
 		if isMember {
-			addLeaf(nametrie.Alias, alias, i.Address)
+			addLeaves(nametrie.Alias, alias, i.Address, layout.hasLocalPortsAndAliases)
 		}
 		return leaves
 	}
 	if !isMember {
-		addLeaf(nametrie.Withdrawn, "", i.Address)
+		addLeaves(nametrie.Withdrawn, "", i.Address, false)
 		return leaves
 	}
-	addLeaf(nametrie.Members, "", i.Address)
-	if layout.isLarge {
-		addLeaf(nametrie.Local, datacenter, i.Address)
-	}
+	addLeaves(nametrie.Members, "", i.Address, layout.isLarge)
 	for _, port := range i.Options.Get().Ports {
-		addLeaf(nametrie.Port, port.Name, netip.AddrPortFrom(netip.MustParseAddrPort(i.Address).Addr(), port.Number).String())
+		addLeaves(nametrie.Port, port.Name, netip.AddrPortFrom(netip.MustParseAddrPort(i.Address).Addr(), port.Number).String(), layout.hasLocalPortsAndAliases)
 	}
 	return leaves
 }
@@ -179,10 +181,10 @@ func (t *transaction) updateDualStackList(service string, wasListed, isListed bo
 	}
 }
 
-// upgradeNames adds the leaves of large services when rules replace those of state version 1.
-func (t *transaction) upgradeNames(rules *Rules) {
+// upgradeNames adds the leaves of large services when the rules next replace previous.
+func (t *transaction) upgradeNames(previous, next *Rules) {
 	for name, service := range t.indexes.services.byName { // the trie does not record the order
-		t.changeLayout(name, schema.InstanceName{}, service.counts.getLayout(GetRules(1)), service.counts.getLayout(rules))
-		t.updateDualStackList(name, false, service.counts.isListedAsDualStack(rules))
+		t.changeLayout(name, schema.InstanceName{}, service.counts.getLayout(previous), service.counts.getLayout(next))
+		t.updateDualStackList(name, service.counts.isListedAsDualStack(previous), service.counts.isListedAsDualStack(next))
 	}
 }

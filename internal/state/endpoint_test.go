@@ -45,6 +45,33 @@ func TestLargeServiceWithBothAddressFamiliesIsListed(t *testing.T) {
 	requireListedCount(0)
 }
 
+func TestRaiseToVersion4AddsTheLocalSectionsOfPortsAndAliases(t *testing.T) {
+	t.Parallel()
+	const instanceCount = nametrie.SampleSize + 1
+	h := newServingHarness(t, useVersion3)
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
+	options := &schema.EndpointOptions{Aliases: []string{"wiki"}, Ports: []schema.NamedPort{{Name: "grpc", Number: 1}}}
+	for number := range instanceCount {
+		h.accept(h.sign("h1", &schema.Register{Name: makeName(fmt.Sprint("i", number)), Address: "10.0.0.1:80", Options: options}))
+	}
+	requireLocalCount := func(expected int) {
+		t.Helper()
+		count := 0
+		for _, value := range h.getView().Names().All() {
+			if kind := decodeRecord[nametrie.Leaf](value).Section.Kind; kind == nametrie.LocalPort || kind == nametrie.LocalAlias {
+				count++
+			}
+		}
+		requireEqual(t, "number of local leaves", count, expected)
+	}
+	requireLocalCount(0)
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
+	requireLocalCount(2 * instanceCount)
+	h.accept(h.sign("h1", &schema.Deregister{Name: makeName("i0")}))
+	requireLocalCount(0)
+	h.requireModelAgrees()
+}
+
 func TestEndpointOptionsAreValidated(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t, useVersion1)

@@ -93,6 +93,8 @@ type Rules struct {
 
 	// A registration belongs to an incarnation, no endpoint gains a sender, and the instance of a host that is down can move.
 	HasIncarnations bool `since:"4"`
+	// The named ports of a large service, and a large alias, have a section for each datacenter.
+	HasLocalPortsAndAliases bool `since:"4"`
 	// A service may have a namespace, and a leaf key may be on P-521.
 	HasNamespaces bool `since:"4"`
 	CertifiesP521 bool `since:"4"`
@@ -116,8 +118,8 @@ func (s *cluster) getRules() *Rules { return GetRules(s.Parameters.StateVersion)
 // migrateState converts the state in the batch that replaces the rules previous with next, before the parameters change.
 func (t *transaction) migrateState(previous, next *Rules) {
 	cluster := t.editCluster()
-	if next.SamplesLargeServices && !previous.SamplesLargeServices {
-		t.upgradeNames(next)
+	if next.SamplesLargeServices != previous.SamplesLargeServices || next.HasLocalPortsAndAliases != previous.HasLocalPortsAndAliases {
+		t.upgradeNames(previous, next)
 	}
 	if next.SequencesMemberRequests && !previous.SequencesMemberRequests { // earlier versions did not record activations
 		t.supersedeMemberRequests(cluster.Replicas)

@@ -115,6 +115,27 @@ func TestNamedPortsAndAliasesResolve(t *testing.T) {
 	}
 }
 
+func TestSubsetsOfAPortOrAnAliasAreLocal(t *testing.T) {
+	for _, isMirror := range []bool{false, true} {
+		f, portSection := newFixture(), nametrie.Section{Kind: nametrie.Port, Label: "grpc"}
+		for number := range 300 {
+			site := 1 + number/280
+			endpoint := makeEndpoint("big", fmt.Sprint("dc", site, "-", number), fmt.Sprintf("10.%d.0.%d:443", site, number%256), fmt.Sprint("dc", site))
+			for _, section := range []nametrie.Section{{}, portSection, wikiSection} {
+				f.moveEndpoint(endpoint, nil, section, section.GetLocal(endpoint.Datacenter))
+			}
+		}
+		f.Log.StateVersion = 4
+		f.Commit()
+		f.replaceResolver(names.ResolverConfig{Mirror: isMirror})
+		for _, name := range []string{"_grpc._tcp.big.svc", "wiki"} {
+			if answers := f.listAnswers(t, name, dns.TypeSRV); len(answers) < 10 || strings.Count(strings.Join(answers, ""), " dc2-") != len(answers) {
+				t.Errorf("%s gives %q, expected only endpoints in dc2", name, answers)
+			}
+		}
+	}
+}
+
 func TestSubsetsAreLocalAndEven(t *testing.T) {
 	const resolverCount = 600
 	for _, test := range []struct{ localCount, perAnswer, tolerancePercent int }{{10, 10, 0}, {100, 32, 20}} {

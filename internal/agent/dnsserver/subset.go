@@ -105,8 +105,7 @@ func mayHaveFamily(lookup names.LookupFunc, query names.Query, family addressFam
 	listQuery := names.DualStackQuery
 	listQuery.AllowStale = query.AllowStale
 	subset, list, err := lookup.LookUpBoth(query, listQuery)
-	query.Port = "" // The endpoints of a named port are members of its service.
-	return err == nil && (!query.HasLocalSections(list.Head) || slices.ContainsFunc(subset.Endpoints, family.matchesEndpoint) ||
+	return err == nil && (!query.HasCountedFamilies(list.Head) || slices.ContainsFunc(subset.Endpoints, family.matchesEndpoint) ||
 		slices.Contains(list.Endpoints, *nametrie.MakeDualStackEndpoint(query.Service))), err
 }
 

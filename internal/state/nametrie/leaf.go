@@ -12,7 +12,7 @@ import (
 // A SectionKind is part of the format: never renumber the kinds.
 type SectionKind uint8
 
-// The kinds other than Members exist from state version 2 on.
+// The kinds other than Members exist from state version 2 on, and the last two from version 4 on.
 const (
 	// Members holds the endpoints that a lookup of the service returns.
 	Members SectionKind = iota
@@ -24,6 +24,10 @@ const (
 	Local
 	// Alias holds the endpoints of all services that a lookup of the alias Label returns.
 	Alias
+	// LocalPort and LocalAlias hold those of Port and Alias by datacenter, if the service or alias has more than SampleSize
+	// members. Their Label is the port or alias, a slash and the datacenter.
+	LocalPort
+	LocalAlias
 )
 
 // A Section is one of the subtrees of a service.
@@ -34,19 +38,65 @@ type Section struct {
 
 func codeSection(c *wire.Codec, s *Section) {
 	wire.Uint8(c, &s.Kind)
-	c.String(&s.Label, schema.MaxLabelLength)
+	c.String(&s.Label, 2*schema.MaxLabelLength+1)
+}
+
+// GetLocal returns the section with the endpoints of s that are in datacenter. The kind of s is Members, Port or Alias.
+func (s Section) GetLocal(datacenter string) Section {
+	switch s.Kind {
+	case Port:
+		return Section{LocalPort, s.Label + "/" + datacenter}
+	case Alias:
+		return Section{LocalAlias, s.Label + "/" + datacenter}
+	default:
+		return Section{Local, datacenter}
+	}
+}
+
+// SplitLocal is the inverse of GetLocal. It returns s and no datacenter for a section of another kind.
+func (s Section) SplitLocal() (whole Section, datacenter string) {
+	label, datacenter, _ := strings.Cut(s.Label, "/")
+	switch s.Kind {
+	case Local:
+		return Section{}, s.Label
+	case LocalPort:
+		return Section{Port, label}, datacenter
+	case LocalAlias:
+		return Section{Alias, label}, datacenter
+	default:
+		return s, ""
+	}
+}
+
+func (k SectionKind) isOfAlias() bool { return k == Alias || k == LocalAlias }
+
+// appendSubtreeName appends what takes the place of the service name in the keys of a section.
+func appendSubtreeName[T string | []byte](output []byte, service T, kind SectionKind, label T) []byte {
+	switch {
+	case kind == Members:
+		return append(output, service...)
+	case kind.isOfAlias():
+		return append(append(output, schema.AliasPrefix...), label...)
+	default:
+		return append(append(append(output, service...), '/', '0'+byte(kind), '/'), label...)
+	}
 }
 
 // GetSubtreeName returns what takes the place of the service name in the section's keys.
 func (s Section) GetSubtreeName(service string) string {
-	switch s.Kind {
-	case Members:
+	if s.Kind == Members {
 		return service
-	case Alias:
-		return schema.AliasPrefix + s.Label
-	default:
-		return service + "/" + string('0'+rune(s.Kind)) + "/" + s.Label
 	}
+	return string(appendSubtreeName(nil, service, s.Kind, s.Label))
+}
+
+func computeKey[T string | []byte](service, instance T, kind SectionKind, label T) trie.Key {
+	var buffers [2][256]byte
+	qualified := buffers[1][:0]
+	if kind.isOfAlias() {
+		qualified = append(append(qualified, service...), '/')
+	}
+	return hashName(appendSubtreeName(buffers[0][:0], service, kind, label), append(qualified, instance...))
 }
 
 // A Leaf is a value of the name trie. One in Members has the encoding of its Endpoint. A resolver of the first
@@ -81,11 +131,7 @@ func ParseLeaf(value string) (leaf Leaf, ok bool) {
 
 // GetKey returns the leaf's key.
 func (l *Leaf) GetKey() trie.Key {
-	name := schema.InstanceName{Service: l.Section.GetSubtreeName(l.Service), Instance: l.Instance}
-	if l.Section.Kind == Alias {
-		name.Instance = l.String()
-	}
-	return Key(name)
+	return computeKey(l.Service, l.Instance, l.Section.Kind, l.Section.Label)
 }
 
 // DownHostService is the reserved service whose instances are the hosts that are marked down.

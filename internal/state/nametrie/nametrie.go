@@ -43,14 +43,13 @@ func hashName(service, instance []byte) trie.Key {
 	return key
 }
 
-// deriveKey returns the key of the leaf with value.
+// deriveKey returns the key of the leaf with value. A malformed value gets some key, and gives a wrong root.
 func deriveKey(value []byte) trie.Key {
-	if fields, _ := splitFields(value); len(fields[suffixField]) == 0 {
-		return hashName(fields[serviceField], fields[instanceField])
+	fields, _ := splitFields(value)
+	if suffix := fields[suffixField]; len(suffix) >= 2 {
+		return computeKey(fields[serviceField], fields[instanceField], SectionKind(suffix[0]), suffix[2:])
 	}
-	var leaf Leaf
-	_ = wire.Unmarshal(value, &leaf) // The name comes first, and a wrong key gives a wrong root.
-	return leaf.GetKey()
+	return hashName(fields[serviceField], fields[instanceField])
 }
 
 // ServicePrefix returns the prefix that holds the instances of service.

@@ -134,14 +134,18 @@ func (c *statusCounts) getLayout() layout {
 }
 
 func (t layout) countLeaves(l *lease, name string) int {
-	switch isMember, isAlias := !l.isUnhealthy && (!l.isDown() || t.keepsDown), strings.HasPrefix(name, "@"); {
+	isMember, isAlias, copyCount := !l.isUnhealthy && (!l.isDown() || t.keepsDown), strings.HasPrefix(name, "@"), 1
+	if t.isLarge {
+		copyCount = 2
+	}
+	switch {
 	case isAlias && !isMember:
 		return 0
-	case isAlias || !isMember:
+	case !isMember:
 		return 1
-	case t.isLarge:
-		return 2 + len(l.ports)
+	case isAlias:
+		return copyCount
 	default:
-		return 1 + len(l.ports)
+		return copyCount * (1 + len(l.ports))
 	}
 }

@@ -296,7 +296,7 @@ func newSectionLeaf(kind byte, label string, name instanceName, address, datacen
 	if kind != 0 {
 		subtree, section = fmt.Sprintf("%s/%d/%s", name.service, kind, label), string([]byte{kind, byte(len(label))})+label
 	}
-	if kind == sectionAlias {
+	if kind == sectionAlias || kind == sectionLocalAlias {
 		subtree, id = "@"+label, name.service+"/"+name.instance
 	}
 	service, instance := sha256.Sum256([]byte(subtree)), sha256.Sum256([]byte(id))

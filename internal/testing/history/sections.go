@@ -13,6 +13,8 @@ const (
 	sectionPort
 	sectionLocal
 	sectionAlias
+	sectionLocalPort
+	sectionLocalAlias
 )
 
 // voteValidity is in milliseconds.
@@ -83,8 +85,12 @@ func (m *nameModel) listAliasLeaves() (leaves []trieLeaf) {
 		}
 	}
 	for alias, leases := range leasesByAlias {
-		for name, l := range selectMembers(leases) {
+		members := selectMembers(leases)
+		for name, l := range members {
 			leaves = append(leaves, newSectionLeaf(sectionAlias, alias, name, l.address, l.holder.datacenter))
+			if m.stateVersion > 3 && len(members) > sampleSize {
+				leaves = append(leaves, newSectionLeaf(sectionLocalAlias, alias+"/"+l.holder.datacenter, name, l.address, l.holder.datacenter))
+			}
 		}
 	}
 	return leaves
@@ -126,6 +132,9 @@ func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 		for _, port := range l.ports {
 			address := fmt.Sprint(l.address[:strings.LastIndex(l.address, ":")+1], port.number)
 			leaves = append(leaves, newSectionLeaf(sectionPort, port.name, name, address, l.holder.datacenter))
+			if isLarge && m.stateVersion > 3 {
+				leaves = append(leaves, newSectionLeaf(sectionLocalPort, port.name+"/"+l.holder.datacenter, name, address, l.holder.datacenter))
+			}
 		}
 		if l.address[0] == '[' {
 			ipv6Count++

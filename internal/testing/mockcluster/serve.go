@@ -137,16 +137,21 @@ func (c *Cluster) apply(request *schema.Request) bool {
 }
 
 // AddLargeService commits endpoints under state version 2, as members and in the sections of their datacenters.
-func (c *Cluster) AddLargeService(endpoints []schema.Endpoint) {
+// With further sections, which get local ones too, it needs version 4.
+func (c *Cluster) AddLargeService(endpoints []schema.Endpoint, sections ...nametrie.Section) {
 	c.EditLog(func(log *verifytest.Log) {
 		editor := c.nameTrie.Edit()
 		for _, endpoint := range endpoints {
-			for _, section := range []nametrie.Section{{Kind: nametrie.Members}, {Kind: nametrie.Local, Label: endpoint.Datacenter}} {
-				leaf := &nametrie.Leaf{Endpoint: endpoint, Section: section}
-				editor.Set(leaf.GetKey(), wire.Marshal(leaf))
+			for _, section := range append(sections, nametrie.Section{}) {
+				for _, leaf := range []*nametrie.Leaf{{Endpoint: endpoint, Section: section}, {Endpoint: endpoint, Section: section.GetLocal(endpoint.Datacenter)}} {
+					editor.Set(leaf.GetKey(), wire.Marshal(leaf))
+				}
 			}
 		}
 		c.nameTrie, log.StateVersion = editor.Commit(), 2
+		if len(sections) > 0 {
+			log.StateVersion = 4
+		}
 	})
 }
 
