@@ -11,9 +11,11 @@ type Scope struct {
 	scheduler Scheduler
 	cause     error
 	// deadline is a time of Scheduler.Now, if hasDeadline is set.
-	deadline     time.Duration
-	hasDeadline  bool
-	cancellation Event[error]
+	deadline    time.Duration
+	hasDeadline bool
+	// isDeadlineFinal is set if deadline is that of a WithExpectedTimeout.
+	isDeadlineFinal bool
+	cancellation    Event[error]
 	// detach is nil for a root.
 	detach func()
 }
@@ -23,7 +25,7 @@ func NewScope(scheduler Scheduler) *Scope { return &Scope{scheduler: scheduler} 
 
 // NewChild returns a Scope that is cancelled with s, and with the same cause.
 func (s *Scope) NewChild() *Scope {
-	child := &Scope{scheduler: s.scheduler, cause: s.cause, deadline: s.deadline, hasDeadline: s.hasDeadline}
+	child := &Scope{scheduler: s.scheduler, cause: s.cause, deadline: s.deadline, hasDeadline: s.hasDeadline, isDeadlineFinal: s.isDeadlineFinal}
 	if s.cause == nil {
 		child.detach = s.cancellation.Subscribe(child.Cancel)
 	}
@@ -32,16 +34,24 @@ func (s *Scope) NewChild() *Scope {
 
 // WithTimeout returns a child that is cancelled with context.DeadlineExceeded after timeout.
 func (s *Scope) WithTimeout(timeout time.Duration) *Scope {
-	child := s.WithExpectedTimeout(timeout)
+	child := s.withDeadline(timeout, false)
 	child.After(timeout, func() { child.Cancel(context.DeadlineExceeded) })
 	return child
 }
 
 // WithExpectedTimeout returns a child that has a deadline and no timer, because the caller cancels it then.
 func (s *Scope) WithExpectedTimeout(timeout time.Duration) *Scope {
+	return s.withDeadline(timeout, true)
+}
+
+// IsDeadlineFinal reports whether the earliest deadline is that of a WithExpectedTimeout, and so of a caller outside the loop.
+// The timeouts of the loop's own components are followed by retries.
+func (s *Scope) IsDeadlineFinal() bool { return s.isDeadlineFinal }
+
+func (s *Scope) withDeadline(timeout time.Duration, isFinal bool) *Scope {
 	child := s.NewChild()
 	if deadline := s.scheduler.Now() + timeout; !s.hasDeadline || deadline < s.deadline {
-		child.deadline, child.hasDeadline = deadline, true
+		child.deadline, child.hasDeadline, child.isDeadlineFinal = deadline, true, isFinal
 	}
 	return child
 }

@@ -246,11 +246,12 @@ func (s *Set) ConnectToRelays() {
 
 // isPreferredRelay reports whether p is one of the most preferred connected relays.
 func (s *Set) isPreferredRelay(p *Peer) bool {
-	if !slices.Contains(s.relays.peers, p) {
-		return false
+	isDisconnected := func(other *Peer) bool { return other.getConnectionState() != calling.Connected }
+	connected := slices.DeleteFunc(slices.Clone(s.relays.peers), isDisconnected)
+	if len(connected) > relayConnectionCount {
+		connected = slices.DeleteFunc(s.relays.caller.RankReplicas(), isDisconnected)[:relayConnectionCount]
 	}
-	connected := slices.DeleteFunc(s.relays.caller.RankReplicas(), func(other *Peer) bool { return other.getConnectionState() != calling.Connected })
-	return slices.Index(connected, p) < relayConnectionCount
+	return slices.Contains(connected, p)
 }
 
 // AttachRelays makes resolver sync through the relays, and follow the log's lists of them. It must precede the first sync.

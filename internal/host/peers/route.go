@@ -87,6 +87,8 @@ type relayedCall struct {
 	hasClaim bool
 	// startHead is the host's head at the start of the call, or nil.
 	startHead *schema.Head
+	// awaitsHandshake is set while a call that has started without a connection may wait longer for a response.
+	awaitsHandshake bool
 	// isBypassing is set if the replicas were called from the start.
 	isBypassing bool
 }
@@ -115,6 +117,7 @@ func (c *call) callRelays() {
 	case c.options.FallbackDelay > 0:
 		c.scope.After(c.options.FallbackDelay, c.fallBackToReplicas)
 	default:
+		r.awaitsHandshake = c.set.findConnectedRelay() == nil
 		c.scope.After(c.limitFallbackDelay(silentFallbackDelay), c.handleRelayTimeout)
 	}
 }
@@ -133,7 +136,12 @@ func (c *call) handleRelayTimeout() {
 	r, now := c.relayed, c.set.env.Now()
 	isQueued := len(c.asked) == 0 && c.set.findConnectedRelay() != nil // It waits behind calls that a relay has accepted.
 	if !r.hasClaim && !isQueued && !slices.ContainsFunc(c.exchanges, func(e *exchange) bool { return e.isAccepted }) {
-		c.fallBackToReplicas()
+		if r.awaitsHandshake && len(c.exchanges) > 0 {
+			r.awaitsHandshake = false
+			c.scope.After(c.limitFallbackDelay(calling.QueueTimeoutFactor*silentFallbackDelay), c.handleRelayTimeout)
+		} else {
+			c.fallBackToReplicas()
+		}
 		return
 	}
 	r.record.markStalled(c.startedAt)
@@ -141,8 +149,11 @@ func (c *call) handleRelayTimeout() {
 		return min(c.startedAt, r.record.stalledSince) + backoff.Draw(c.set.env.Random, timeout, 2*timeout)
 	}
 	c.scope.After(drawStallEnd(backlogTimeout)-now, c.fallBackToReplicas)
-	stallEnd := drawStallEnd(stallTimeoutPerRelay * time.Duration(len(c.set.relays.peers)))
-	c.scope.After(c.limitFallbackDelay(stallEnd-c.startedAt), c.fallBackUnlessBacklogged)
+	delay := drawStallEnd(stallTimeoutPerRelay*time.Duration(len(c.set.relays.peers))) - now
+	if c.scope.IsDeadlineFinal() {
+		delay = c.limitFallbackDelay(now + delay - c.startedAt)
+	}
+	c.scope.After(delay, c.fallBackUnlessBacklogged)
 }
 
 // fallBackUnlessBacklogged calls the replicas unless verified heads show that those have been busy since the start of the call.

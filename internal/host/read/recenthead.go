@@ -90,6 +90,21 @@ func (r *Reader) checkHeadIsAdvancing() error {
 	return nil
 }
 
+// newFetchScope bounds a shared fetch. One through relays reaches the replicas only after a long wait, or in time for the deadline of caller.
+func (r *Reader) newFetchScope(caller *sched.Scope) *sched.Scope {
+	switch remaining, _ := caller.GetRemainingTime(); {
+	case !r.peers.HasRelays():
+		return r.env.Lifetime.WithTimeout(memberTimeout)
+	case caller.IsDeadlineFinal():
+		timeout := min(relayedFetchTimeout, max(remaining/2, memberTimeout))
+		scope := r.env.Lifetime.WithExpectedTimeout(timeout)
+		scope.After(timeout, func() { scope.Cancel(context.DeadlineExceeded) })
+		return scope
+	default:
+		return r.env.Lifetime.WithTimeout(relayedFetchTimeout)
+	}
+}
+
 // replaceOldHead returns the host's head once it may date a request.
 func (r *Reader) replaceOldHead(scope *sched.Scope, startedAt time.Duration, done func(*schema.Head, error)) {
 	if r.checkHeadIsRecent() == nil {
@@ -97,14 +112,10 @@ func (r *Reader) replaceOldHead(scope *sched.Scope, startedAt time.Duration, don
 		return
 	}
 	r.headCheck.fetch.Join(scope, func(done func(error)) {
-		timeout, check := memberTimeout, r.checkHeadIsRecent
-		if r.peers.HasRelays() { // The call reaches the replicas before its deadline, so that must not be sooner than the caller's.
-			timeout, check = relayedFetchTimeout, r.checkHeadIsAdvancing
-			if remaining, hasDeadline := scope.GetRemainingTime(); hasDeadline {
-				timeout = min(timeout, max(remaining/2, memberTimeout))
-			}
+		fetchScope, check := r.newFetchScope(scope), r.checkHeadIsRecent
+		if r.peers.HasRelays() {
+			check = r.checkHeadIsAdvancing
 		}
-		fetchScope := r.env.Lifetime.WithTimeout(timeout)
 		r.fetchChain(fetchScope, peers.Options{Route: peers.ViaRelays, WaitsAtRelays: true}, check, func(err error) {
 			if fetchScope.Close(); err != nil && r.recordFetch(peers.IsRejected(err, errOldHead.Code)) {
 				err = nil

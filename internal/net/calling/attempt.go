@@ -60,6 +60,8 @@ type Attempt[K comparable] struct {
 	startedAt                time.Duration
 	earlierResultCount       int
 	isAcknowledged, hasEnded bool
+	// awaitedDial is set if the replica was not connected at the start.
+	awaitedDial bool
 }
 
 func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
@@ -82,7 +84,7 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	if !r.isSilent {
 		r.isSilent, r.silentSince = true, now
 	}
-	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, Urgency: urgency, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount}
+	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, Urgency: urgency, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount, awaitedDial: !caller.isConnected(r)}
 	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
 	c.startedCount++
 	if c.isUrgent() {
@@ -217,6 +219,8 @@ func (a *Attempt[K]) isSlowerThan(latency time.Duration) bool {
 	}
 	return elapsed > slownessFactor*latency && !a.hasAdequateRate()
 }
+
+func (a *Attempt[K]) isAccepted() bool { return a.isAcknowledged }
 
 func (a *Attempt[K]) leaveWindow() {
 	if !a.isAcknowledged && !a.call.isUrgent() {

@@ -15,6 +15,10 @@ const (
 	minTimeout        = 100 * time.Millisecond
 )
 
+// QueueTimeoutFactor lengthens Config.SilenceTimeout for a call that waits for a handshake, or that has been accepted. Both queue when
+// a whole fleet starts.
+const QueueTimeoutFactor = 4
+
 // A Call obtains one valid result from any replica.
 type Call[K comparable] struct {
 	// Send starts attempt, with a dial if it needs one, and returns the function that withdraws it. The
@@ -219,6 +223,8 @@ func (c *Call[K]) scheduleHedge() {
 	switch {
 	case len(c.attempts) == 0 || c.isFannedOut() && len(c.attempts) <= caller.maxFaulty:
 		return
+	case caller.config.SilenceTimeout > 0 && !c.isUrgent() && len(c.attempts) > caller.maxFaulty && c.attempts[0].awaitedDial:
+		timeout = caller.drawDelay(QueueTimeoutFactor * caller.config.SilenceTimeout)
 	case c.isFannedOut() && caller.config.SilenceTimeout > 0:
 		timeout = caller.config.SilenceTimeout
 	case c.isUrgent():
@@ -262,9 +268,16 @@ func (c *Call[K]) listUsableFallbacks() []*replicaState[K] {
 // startHedge goes beyond the first f+1 replicas only if none of those has declined. If their dials are
 // unanswered, it tries every address in turn: first the one whose last dial is oldest, and of those without any a Fallback.
 func (c *Call[K]) startHedge() {
+	if c.isFannedOut() && c.caller.getNow() < c.startedAt+QueueTimeoutFactor*c.caller.config.SilenceTimeout && slices.ContainsFunc(c.attempts, (*Attempt[K]).isAccepted) {
+		c.scheduleHedge()
+		return
+	}
 	candidates := c.orderCandidates(c.caller.rankReplicas())
 	if c.isLimited() {
 		candidates = slices.DeleteFunc(candidates, c.caller.exceedsConnectionLimit)
+	}
+	if c.caller.config.SilenceTimeout > 0 && !c.IsRedundant && c.caller.hasEnoughConnections() { // They wait for the replicas, as another would.
+		candidates = slices.DeleteFunc(candidates, c.caller.needsDial)
 	}
 	switch {
 	case c.caller.areDialsUnanswered():

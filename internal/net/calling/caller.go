@@ -32,7 +32,7 @@ type Config[K comparable] struct {
 	Disconnect func(K)
 	// SilenceTimeout is 0 for replicas, of which at most f fail. It is set for relays, which may all fail together, and which
 	// all refuse together during an outage. Every call then keeps to f+1 connections, except that one which has been silent
-	// for so long does not count. A redundant call that nobody has declined or served by then gets a further attempt.
+	// for so long does not count. A redundant call that nobody has answered by then gets a further attempt.
 	SilenceTimeout time.Duration
 }
 

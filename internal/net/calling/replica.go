@@ -223,6 +223,9 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 		if r.err == nil { // One failure does not justify a handshake.
 			c.nextReplacementAt = max(c.nextReplacementAt, now+maxRetryDelay)
 		}
+		if r.err == nil && refusal != nil && c.config.SilenceTimeout > 0 { // All relays refuse while the cluster starts.
+			c.nextReplacementAt = max(c.nextReplacementAt, now+c.drawDelay(faultPenalty/2))
+		}
 		next.retryAt = now + c.drawDelay(delay)
 		c.penalizeReplica(r, err, dialCost)
 	}

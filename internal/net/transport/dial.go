@@ -40,7 +40,7 @@ func (d Dialer) DialHedge(ctx context.Context, address string, hostKey ed25519.P
 	}
 	if hostKey != nil {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return createSelfSignedCertificate(hostKey)
+			return wrapHostKey(hostKey)
 		}
 	}
 	conn := tls.Client(socket, config)

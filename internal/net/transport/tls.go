@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -73,6 +75,22 @@ func createSelfSignedCertificate(key ed25519.PrivateKey) (*tls.Certificate, erro
 		return nil, fmt.Errorf("create self-signed certificate: %w", err)
 	}
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
+}
+
+// getCertificateTemplate returns the certificate of a constant key.
+var getCertificateTemplate = sync.OnceValues(func() (*tls.Certificate, error) {
+	return createSelfSignedCertificate(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+})
+
+// wrapHostKey is createSelfSignedCertificate without a valid signature, which no server reads. Creating and checking one
+// would add a fifth to the client's work in a handshake.
+func wrapHostKey(key ed25519.PrivateKey) (*tls.Certificate, error) {
+	template, err := getCertificateTemplate()
+	if err != nil || len(key) != ed25519.PrivateKeySize {
+		return createSelfSignedCertificate(key)
+	}
+	placeholder := template.PrivateKey.(ed25519.PrivateKey)[ed25519.SeedSize:]
+	return &tls.Certificate{Certificate: [][]byte{bytes.Replace(template.Certificate[0], placeholder, key[ed25519.SeedSize:], 1)}, PrivateKey: key}, nil
 }
 
 // getLeaf returns the other end's certificate, or nil.

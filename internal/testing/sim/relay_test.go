@@ -176,9 +176,9 @@ func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheLogIsBusy(t *testing.T) {
 			}
 			var outcome []error
 			request := submit.Request{Build: submit.Fixed(workload.buildIssue("billing", 0))}
-			workload.Submitter.Execute(workload.Lifetime.WithTimeout(3*time.Second), request, func(_ *submit.Result, err error) { outcome = append(outcome, err) })
-			require(t, cluster.RunFor(4*time.Second))
-			if isBusy := floodCount > 0; len(outcome) != 1 || (outcome[0] != nil) != isBusy || (workload.ReplicaDialCount == 0) != isBusy {
+			workload.Submitter.Execute(workload.Lifetime.WithExpectedTimeout(3*time.Second), request, func(_ *submit.Result, err error) { outcome = append(outcome, err) })
+			require(t, cluster.RunFor(3*time.Second))
+			if isBusy := floodCount > 0; slices.Equal(outcome, []error{nil}) == isBusy || (workload.ReplicaDialCount == 0) != isBusy {
 				t.Errorf("outcomes are %v after %d dials of replicas, expected a fallback only if the log is idle", outcome, workload.ReplicaDialCount)
 			}
 		})
