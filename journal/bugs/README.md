@@ -403,6 +403,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Membership and replica keys
 
+- [A crashed pending member counted as healthy for seconds](membership/crashed-pending-member-counts-as-healthy.md)
 - [A pending member that had lost its ceremony seed stalled the change for good](membership/keys-pending-member-lost-seed.md)
 - [`member rotate` was lost if an earlier rotation request committed after it](membership/keys-rotation-missed.md)
 - [While the log's time stood still, a membership activated without its new members](membership/logtime-activates-without-new-members.md)

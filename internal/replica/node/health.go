@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lomafreight/septet/internal/net/health"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/schema"
@@ -73,5 +74,8 @@ func (n *Node) assessAddedMember(member schema.Member) health.Impairments {
 		return n.getImpairments()&^health.NonMemberImpairments | health.CannotVote.If(!n.keys.MayVote())
 	}
 	other := n.peers.Find(member.ID)
-	return n.peers.GetImpairments(other)&^health.NonMemberImpairments | health.CannotVote.If(other != nil && other.Announced.HasLostVotes)
+	if other == nil || other.Channel == protocol.ChannelDown { // Its last announcement may arrive after its channel has closed.
+		return health.Unreachable
+	}
+	return n.peers.GetImpairments(other)&^health.NonMemberImpairments | health.CannotVote.If(other.Announced.HasLostVotes)
 }
