@@ -180,6 +180,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [What bounds a burst](burst-cost.md)
 - [Requests travel in bundles, and proposals refer to them](request-bundles.md)
 - [A backlogged host is served in runs](host-runs.md)
+- [A run of requests is one frame](request-runs.md)
 - [A host's backlog shares signatures](shared-signatures.md)
 - [A burst in about six seconds](burst-roofline.md)
 - [Ten times the fleet](large-state.md)

@@ -17,10 +17,11 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// An account's limit is how many of its values may be in flight. Each useful one raises it by one,
-// and each wasted one lowers it. See journal/host-isolation.md.
+// An account's limit is how many of its values may be in flight. Each useful one raises it by limitStep,
+// which triples it in a round trip, and each wasted one lowers it as much. See journal/host-isolation.md.
 const (
 	minAccountLimit, initialAccountLimit, maxAccountLimit = 1, 4, 2 * WindowRequests
+	limitStep                                             = 2
 	// While fewer than spareCapacity values are in flight in all, the limits do not apply.
 	spareCapacity = 32
 )
@@ -209,11 +210,11 @@ func (t *Ticket[T]) Release(isUseful bool) {
 		case !t.isInFlight:
 			heap.Remove(&owner.queued, t.heapIndex)
 		case isUseful:
-			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+1, owner.getMaxLimit())
-			owner.queue.relayLimit = min(owner.queue.relayLimit+1, maxAccountLimit)
+			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+limitStep, owner.getMaxLimit())
+			owner.queue.relayLimit = min(owner.queue.relayLimit+limitStep, maxAccountLimit)
 		default:
-			owner.inFlightCount, owner.limit = owner.inFlightCount-1, max(owner.limit-1, minAccountLimit)
-			owner.queue.relayLimit = max(owner.queue.relayLimit-1, minRelayLimit)
+			owner.inFlightCount, owner.limit = owner.inFlightCount-1, max(owner.limit-limitStep, minAccountLimit)
+			owner.queue.relayLimit = max(owner.queue.relayLimit-limitStep, minRelayLimit)
 		}
 	})
 	if len(owner.queued)+owner.inFlightCount == 0 {

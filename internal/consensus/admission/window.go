@@ -25,6 +25,12 @@ type WindowLimit struct {
 // Get returns how many requests the window may hold.
 func (w *WindowLimit) Get() int { return initialWindowRequests + w.adjustment/2 }
 
+// GetAtDistance is Get with room for the transitCount requests that long round trips alone keep in the window. That
+// room shrinks with a limit that late answers have lowered.
+func (w *WindowLimit) GetAtDistance(transitCount int) int {
+	return min(w.Get()+transitCount*min(w.Get(), initialWindowRequests)/initialWindowRequests, maxUnansweredRequests)
+}
+
 // ObserveAnswer adapts the limit to one request's time in the window. A full window of timely
 // answers doubles or quadruples it if a backlog waits, and a full window of late ones halves it.
 func (w *WindowLimit) ObserveAnswer(latency time.Duration, hasBacklog bool) {

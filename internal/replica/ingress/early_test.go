@@ -18,7 +18,7 @@ type earlyTargetCounter struct {
 func (c *earlyTargetCounter) SignEarly(targets []issuer.Target) { c.count += len(targets) }
 
 func TestStalledRequestsAreSignedEarlyOnlyAtALightLoad(t *testing.T) {
-	for requestCount, expected := range map[int]int{maxLightLoad - 1: maxLightLoad, maxLightLoad: 0} {
+	for requestCount, expected := range map[int]int{minLightLoad - 1: minLightLoad, minLightLoad: 0} {
 		f, counter := newFixture(t), new(earlyTargetCounter)
 		f.intake.Signer = counter
 		batch := &ordering.Batch{Slot: f.intake.Executor.GetSlot() + 1}

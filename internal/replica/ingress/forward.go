@@ -94,9 +94,3 @@ func (i *Intake) FindOldestUndecided(getGracePeriod func(*ordering.Request) time
 	}
 	return oldest
 }
-
-// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
-const maxCountedLoad = 512
-
-// CountForwardable returns the number of unanswered requests, up to maxCountedLoad.
-func (i *Intake) CountForwardable() int { return min(i.countLoad(), maxCountedLoad) }

@@ -56,6 +56,8 @@ type Config struct {
 		SignEarly(targets []issuer.Target)
 		SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error))
 	}
+	// GetRoundTrip returns the time within which a quorum answers, or zero.
+	GetRoundTrip func() time.Duration
 	// CheckQuorum returns a refusal unless control requests can be ordered.
 	CheckQuorum func() *schema.Refusal
 	// CheckServing returns a refusal unless service requests are admitted.

@@ -20,6 +20,7 @@ type fixture struct {
 	intake        Intake
 	head          *schema.Head
 	quorumRefusal *schema.Refusal
+	roundTrip     time.Duration
 	forwarded     []*ordering.Request
 	// replies omits each protocol.Accepted.
 	replies []protocol.Message
@@ -46,7 +47,8 @@ func (f *fixture) initIntake() {
 	checkQuorum := func() *schema.Refusal { return f.quorumRefusal }
 	f.intake.Init(Config{
 		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
-		CheckQuorum: checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
+		GetRoundTrip: func() time.Duration { return f.roundTrip },
+		CheckQuorum:  checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
 	})
 }
 

@@ -27,7 +27,8 @@ func (i *Intake) fillWindow() {
 		i.moveToWindow(s)
 	}
 	first, maxUnexecuted := len(i.forwarded), min(i.computeMaxUnexecuted(i.countLoad()), admission.WindowRequests)
-	for i.windowRequests < i.windowLimit.Get() && i.unexecutedBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
+	windowLimit := i.windowLimit.GetAtDistance(i.countInTransit())
+	for i.windowRequests < windowLimit && i.unexecutedBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
 		s := popSubmission(&i.queue)
 		if s == nil {
 			break
@@ -71,7 +72,7 @@ func (i *Intake) ObserveProposal(batch *ordering.Batch) {
 		}
 	}
 	// A signer that is asked early computes the group commitment, at twice the cost of checking it.
-	if len(positions) > 0 && i.countLoad() < maxLightLoad {
+	if len(positions) > 0 && i.isLoadLight() {
 		i.signEarly(batch, positions)
 	}
 }

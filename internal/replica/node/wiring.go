@@ -58,7 +58,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 	n.intake.Init(ingress.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		ConfirmHead: func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
-		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
+		CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, GetRoundTrip: n.consensus.GetQuorumRoundTrip,
 	})
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{
@@ -106,7 +106,7 @@ func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
 		Env: shared, Peers: &n.peers, GetProgress: n.getProgress, AppendFetched: n.appendFetched,
 		GetCommitted: func() (*schema.Head, *state.View) { return n.committer.GetHead(), n.committer.GetView() },
 		IsBusy:       n.intake.IsBusy, OnScrubPass: n.diskMaintenance.scrubSmallFiles,
-		HasWaitingClients: func() bool { return n.intake.CountForwardable() > 0 || n.config.Network.IsCongested() },
+		HasWaitingClients: func() bool { return n.intake.CountQueued() > 0 || n.config.Network.IsCongested() },
 	}, stored)
 	n.diskMaintenance = diskMaintenance{
 		Env: shared, keys: n.keys, isBusy: n.intake.IsBusy, executor: &n.executor,

@@ -33,7 +33,7 @@ type ProposerConfig struct {
 		SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message)
 	}
 	Intake interface {
-		CountForwardable() int
+		CountQueued() int
 		FindOldestUndecided(getGracePeriod func(*Request) time.Duration) time.Duration
 		ForwardAgain()
 	}
@@ -74,6 +74,8 @@ type Proposer struct {
 	watched, decidedWatched []*watchedRequest
 	wastePaidAt             map[schema.MemberID]time.Duration
 	isComplaining           bool
+	// Until bundleDelayEnd, the leader's deadline covers its wait for the acknowledgements of this member's last bundle.
+	bundleDelayEnd time.Duration
 
 	// recentSlots is in slot order. executedAt is when the log last grew.
 	recentSlots []executedSlot
@@ -159,6 +161,9 @@ func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
 	switch {
 	case p.term.leader == 0 || len(requests) == 0:
 	case !isUrgent && len(requests) >= bundle.MinRequests && !p.Executor.refusals.hasRefusedAny(requests):
+		if requests[len(requests)-1].forwardedIn != p.term { // A repetition must not extend the leader's deadline.
+			p.bundleDelayEnd = p.Scheduler.Now() + 2*p.monitor.GetDeadline()
+		}
 		p.Bundles.BroadcastRequests(p.term.leader, ListEncodings(requests))
 	case p.term.leader == p.Peers.GetSelf():
 		for _, r := range requests {
@@ -168,6 +173,9 @@ func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
 		p.Peers.Send(p.term.leader, &peermsg.Forward{Urgent: true, Slot: p.Executor.GetSlot(), Requests: ListEncodings(requests)})
 	default:
 		p.Peers.SendOn(transport.LaneBulk, p.term.leader, &peermsg.Forward{Slot: p.Executor.GetSlot(), Requests: ListEncodings(requests)})
+	}
+	for _, r := range requests {
+		r.forwardedIn = p.term
 	}
 }
 

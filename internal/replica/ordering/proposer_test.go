@@ -10,7 +10,7 @@ import (
 
 type idleIntake struct{}
 
-func (idleIntake) CountForwardable() int                                          { return 0 }
+func (idleIntake) CountQueued() int                                               { return 0 }
 func (idleIntake) FindOldestUndecided(func(*Request) time.Duration) time.Duration { return 0 }
 func (idleIntake) ForwardAgain()                                                  {}
 

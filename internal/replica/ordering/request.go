@@ -13,6 +13,8 @@ type Request struct {
 	Verified state.VerifiedRequest
 	// location is set on the leader, if a bundle holds the request.
 	location bundle.Location
+	// forwardedIn is the last term in which this member has forwarded it as its entry replica.
+	forwardedIn term
 	// isExecutable is the result of a dry run, in the state before checkedForSlot.
 	isExecutable   bool
 	checkedForSlot uint64

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
-	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
@@ -182,7 +181,8 @@ func (p *Proposer) monitorLeader() {
 		RoundTrip:          p.Consensus.GetQuorumRoundTrip(),
 		WriteDuration:      p.Consensus.getWriteDuration(),
 		CommittedSlot:      p.Committer.GetView().Seal().Slot,
-		QueueLength:        p.Intake.CountForwardable(),
+		QueueLength:        p.Intake.CountQueued(),
+		MaySendBundles:     now < p.bundleDelayEnd,
 		MaxIdleDuration:    2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
 		MaxFaulty:          p.GetChain().Latest().MaxFaulty(),
 		IsCatchingUp:       p.Executor.GetSize() < p.Committer.GetTargetSize() && !p.Executor.IsNextSlotDecided(),
@@ -190,7 +190,6 @@ func (p *Proposer) monitorLeader() {
 	if p.Committer.GetView().Seal().Generation < p.GetChain().Generation() {
 		conditions.MaxIdleDuration = firstBatchTimeout
 	}
-	conditions.MaySendBundles = conditions.QueueLength >= bundle.MinRequests
 	if core == nil || core.IsIsolated() {
 		p.monitor.RestartTimers(now)
 	}

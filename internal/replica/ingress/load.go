@@ -1,0 +1,45 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A load is light while it leaves processor time for hedges and early signatures. Distance alone keeps requests in progress
+// for three round trips, so the limit is a count plus a rate over that time. See journal/distant-regions.md.
+const (
+	// minLightLoad is what one replica collects in a stall of 400 ms at 270 requests a second.
+	minLightLoad           = 64
+	lightRequestsPerSecond = 4000
+	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
+	maxCountedLoad      = 512
+	maxCountedRoundTrip = 150 * time.Millisecond
+)
+
+// countInTransit returns how many requests distance keeps in progress at lightRequestsPerSecond.
+func (i *Intake) countInTransit() int {
+	return int(3 * min(i.GetRoundTrip(), maxCountedRoundTrip) * lightRequestsPerSecond / time.Second)
+}
+
+// isLoadLight reports whether this replica takes hedges and signs early. Distance explains no request outside the window.
+func (i *Intake) isLoadLight() bool {
+	return i.countLoad()-min(i.windowRequests, i.countInTransit()) < minLightLoad
+}
+
+// CountQueued returns the number of requests that lengthen the deadline of the leader monitor. Beyond minLightLoad,
+// half of countInTransit waits for no processor.
+func (i *Intake) CountQueued() int {
+	load := i.countLoad()
+	return min(max(load-min(i.windowRequests, i.countInTransit()/2), min(load, minLightLoad)), maxCountedLoad)
+}
+
+// checkHedge declines an optional request, except at a light load. The load is that of this replica's own
+// queue, which no other member controls. See journal/calling-policy.md.
+func (i *Intake) checkHedge() *schema.Refusal {
+	if !i.isLoadLight() {
+		return protocol.RefuseFor(i.EstimateOwnWait()/4, schema.Overloaded, "%s takes no hedge with %d requests in progress", i.Name, i.countLoad())
+	}
+	return nil
+}
