@@ -115,6 +115,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Sections of a service: withdrawn endpoints, ports, datacenters and aliases](name-sections.md)
 - [Untrusted relays for names](relay-tier.md)
 - [Relays in the log: grant, discovery and priority](relay-discovery.md)
+- [Hosts call relays, and replicas only when those fail](relay-routing.md)
 - [DNS: one response builder, and a cache of its output](dns-fast-path.md)
 - [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)
 - [Each registration belongs to one incarnation of one process](incarnations.md)

@@ -1,0 +1,73 @@
+# Hosts call relays, and replicas only when those fail
+
+## Problem
+
+The same 160,000 certificates cost a replica 2.9 times as much from 40,000 hosts as from 1,000 (48 against 16.5 core-seconds). The hosts dialled 213,000 times, and a
+replica had 15,686 descriptors. Relays carried only name syncs: with 15,000 idle hosts behind relays, a replica still had 2,144 connections. Pacing and hedge admission
+rationed that load and removed none of it. By estimate, 400,000 hosts would need 57,000 connections per replica and 29 core-seconds of handshakes per restart.
+
+Relays must stay untrusted, in any number. That gives two requirements which pull apart: a host must reach the replicas whatever its relays do, and a whole fleet must not
+reach them because they are slow.
+
+## Requests go to two relays at once
+
+| Option | p99 with 5% of relays dropping results | Verdict |
+|---|---|---|
+| Second relay after the first's p95 | the delay plus a whole request, about 400 ms by estimate at 70 ms between regions | A host of the large fleet sends a request every 40 s, so it has no p95, and most requests are its first at that relay. |
+| An end-to-end acknowledgement from the entry replica, and a hedge 10 ms later | the same, against a relay that forwards and drops the reply | |
+| **Both at once, the second copy optional** | that of the other relay | Chosen. A loaded relay declines the copy, so bursts are not doubled. |
+
+The two relays usually prefer different entry replicas, which masks a faulty one too. That has a cost: the host cancels the slower copy, so a relay would never see its own
+entry replica fail. At a light load it therefore keeps a cancelled request for 2 s.
+
+A relay first counted all its requests as load. One host with a backlog then took the second path from every other host, so it counts at most 16 of each.
+
+## The relay is a dense host
+
+It submits with the calling policy of a host, and verifies each reply. A policy of its own was sketched (latency scores, a hedge budget, abandonment), and turned out to be
+the existing one again. Without verification a lying replica could pass garbage through both relays and send their hosts to the replicas. Verification is 39% of a relay's
+time in a burst.
+
+It first checked the signatures of requests, because a replica paused a connection for an invalid one. Replicas now charge each refusal to the host that the relay names, and
+a hostile host can earn refusals with valid signatures just as well, so the check bought nothing and was removed.
+
+A consistency call has sizes and no roots, so the relay cannot verify the proof. It takes one on which f+1 members agree. Its head changes only every 200 ms, so the hosts that
+enrol with one token share that proof.
+
+## Refusals are signed
+
+TLS authenticates a refusal only as far as the relay.
+
+| Option | Verdict |
+|---|---|
+| Treat a relay's refusal as a hint, and ask the replicas | Kept for reads. For requests it fails after an outage, when the whole fleet is refused as expired. |
+| A MAC under the host's heartbeat key | The relay could not verify it, so a replica could frame the relay. A host that enrols has no such key. |
+| **A signature over a nonce of the call** | Chosen. Without the nonce a relay could replay the quota refusals of a request's first transmission after the second has committed. |
+
+## When to leave the relays
+
+A relay that says "the replicas are busy" may be lying, and the host cannot tell by asking it.
+
+1. *A fixed 40 to 80 s, or two thirds of the caller's deadline.* Renewals have a timeout of at most 30 s at first, so in a burst of 45 s every agent would have turned to the replicas.
+   And the simulator's liveness check of one minute failed with three lying relays.
+2. *Verified heads as evidence.* A log that grows by 1,000 entries a second cannot be faked. Without that evidence the wait is 5 to 10 s for each known relay, since a fleet with
+   few relays is too small to overload the replicas. Wrong guess: dividing the growth by the whole wait. A relay's head is up to a second old, and 1,730 entries in 1.4 s of log age failed the test.
+3. *Only a command's deadline shortens the wait.* On a starved machine the evidence itself arrived late, and background calls with timeouts of a few seconds made 16,045 dials of replicas from 5,000 hosts.
+   Those calls are retried anyway, so their waits add up instead.
+
+## Relays fail together
+
+The policy for replicas assumes that at most f fail. Reusing it for relays saved a second implementation, and needed these changes, each found in a trace:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| After the loss of a region's relays, a host dialled three replicas | It gave up after two or three local relays | The third relay is a remote one. A silent connection does not count toward the limit of two. |
+| A relay was demoted for 30 s for a read that took 120 ms | The hedge delay followed the local round trip, and the relay was waiting for a remote replica | At least 500 ms |
+| A resolver dialled replicas 201 times in an outage of three minutes | Each sync fell back | Once the replicas have confirmed the outage, every 5 to 30 s: under 60 dials |
+| Three relay dials per host at a start, not two | Queued handshakes and refusals looked like failures | Four times the timeout during a handshake; a refusal justifies no dial for 15 s |
+| The requests of a busy host went to the replicas | Those behind its window had no answer, which looked like silence | A queued call counts as accepted |
+
+After a long outage every relay's lease has lapsed, so the log lists none for a few seconds. A host therefore keeps a connected relay that has left the list, for two minutes.
+If all relays of a datacenter are marked down, the service keeps their endpoints, as any service does. Hosts then probe one every 30 to 45 s, which also brings them back.
+
+Electing relays among the agents was considered and is not needed: a dead relay is marked down, and hosts move to the others.
