@@ -57,7 +57,7 @@ func (f *fixture) rotate(label string) {
 func (f *fixture) apply(changes ...state.IncarnationChange) {
 	f.changes = changes
 	f.continueUpdate()
-	f.clock.RunUntil(time.Minute, func() bool { return !f.isUpdating })
+	f.clock.RunUntil(time.Minute, func() bool { return !f.isUpdating && !f.isRekeying })
 }
 
 func (f *fixture) createRound() *heartbeat.Round {
@@ -184,7 +184,7 @@ func TestForgedRowNeverCountsAfterARotationInALargeFleet(t *testing.T) {
 	f.sendHeartbeat()
 	var changes []state.IncarnationChange
 	var forged heartbeat.Column
-	for index := range uint32(maxKeysPerJob + 100) {
+	for index := range uint32(maxKeysPerJob*maxConcurrentJobs + 100) {
 		changes = append(changes, state.IncarnationChange{Index: index + 1, ID: testID, HostKey: schema.PublicKeyOf(verifytest.DeriveKey(fmt.Sprint(index)))})
 		forged.Rows = append(forged.Rows, new(heartbeat.Key).CreateRow(testID, index+1, f.clockOrigin.Add(time.Minute)))
 	}
@@ -198,7 +198,7 @@ func TestForgedRowNeverCountsAfterARotationInALargeFleet(t *testing.T) {
 		}
 		f.apply()
 	}
-	if f.tracker.containsSlot(func(s *slot) bool { return s.host.key == nil }) {
+	if slices.ContainsFunc(f.tracker.slots, func(s slot) bool { return s.host.key == nil }) {
 		t.Error("a key was not derived again")
 	}
 }

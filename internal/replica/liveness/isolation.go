@@ -63,3 +63,37 @@ func (d *Detector) getExtraTimeout(now time.Duration) time.Duration {
 	}
 	return 0
 }
+
+// activityStep is the resolution of activityCounts.
+const activityStep = 100 * time.Millisecond
+
+// activityCounts has the number of hosts with each recent activeStep, so that no tick visits every host.
+type activityCounts map[int64]int
+
+func getStep(at time.Duration) int64 { return int64(max(at, 0)/activityStep) + 1 }
+
+func (c *activityCounts) recordHost(host *trackedHost, activeAt time.Duration) {
+	if *c == nil {
+		*c = activityCounts{}
+	}
+	if step := getStep(activeAt); step > host.activeStep {
+		c.removeHost(host)
+		host.activeStep = step
+		(*c)[step]++
+	}
+}
+
+func (c *activityCounts) removeHost(host *trackedHost) {
+	if (*c)[host.activeStep] > 0 {
+		(*c)[host.activeStep]--
+	}
+}
+
+// countHostsAfter forgets the steps before start, which must not decrease.
+func (c *activityCounts) countHostsAfter(start time.Duration) (count int) {
+	maps.DeleteFunc(*c, func(step int64, _ int) bool { return step < getStep(start) })
+	for _, hostCount := range *c {
+		count += hostCount
+	}
+	return count
+}

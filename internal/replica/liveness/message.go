@@ -10,7 +10,7 @@ import (
 
 const (
 	// MaxSuspects bounds a suspicion. Further incarnations follow once these are marked.
-	MaxSuspects = 1 << 17
+	MaxSuspects = 1 << 18
 	// maxReportedIndexes bounds a DeadlineReport. A starting member waits a whole timeout for higher indexes.
 	maxReportedIndexes = 1 << 21
 )

@@ -65,15 +65,20 @@ func (d *Detector) announceSuspects(now time.Duration, silent schema.IndexSet) {
 
 // startPolls polls for the incarnations in silent that a quorum suspects, once it is this member's turn.
 func (d *Detector) startPolls(now time.Duration, silent schema.IndexSet) {
+	if len(silent) == 0 {
+		return
+	}
 	var nonces []schema.Hash
-	var suspects []schema.IndexSet
-	earlierCount := 0
+	// counts has the number of members that suspect each index, and earlierCounts that of those before this one.
+	counts := make([]uint8, len(d.tracker.slots))
+	var earlierCounts []uint8
 	for _, member := range d.membership.Members {
 		if member.ID == d.self {
-			earlierCount = len(suspects)
+			earlierCounts = slices.Clone(counts)
 		}
 		if received, found := d.suspicions[member.ID]; found {
-			nonces, suspects = append(nonces, received.Nonce), append(suspects, received.Indexes)
+			nonces = append(nonces, received.Nonce)
+			countSuspects(counts, received.Indexes)
 		}
 	}
 	var requests []*PollRequest
@@ -83,8 +88,7 @@ func (d *Detector) startPolls(now time.Duration, silent schema.IndexSet) {
 		if dueCount == maxPollsPerTick*schema.MaxIncarnationsPerPoll {
 			break
 		}
-		if now < s.nextPollAt || countSuspicions(suspects, index) < d.membership.Quorum() ||
-			now < s.getDeadline()+pollTurn*time.Duration(countSuspicions(suspects[:earlierCount], index)) {
+		if now < s.nextPollAt || int(counts[index]) < d.membership.Quorum() || now < s.getDeadline()+pollTurn*time.Duration(earlierCounts[index]) {
 			continue
 		}
 		if dueCount%schema.MaxIncarnationsPerPoll == 0 {
@@ -102,13 +106,13 @@ func (d *Detector) startPolls(now time.Duration, silent schema.IndexSet) {
 	}
 }
 
-func countSuspicions(suspects []schema.IndexSet, index uint32) (count int) {
-	for _, set := range suspects {
-		if set.Contains(index) {
-			count++
+func countSuspects(counts []uint8, suspects schema.IndexSet) {
+	for _, index := range suspects.All() {
+		if uint64(index) >= uint64(len(counts)) {
+			return
 		}
+		counts[index]++
 	}
-	return count
 }
 
 // answerPoll names the incarnations that have been silent since this member's nonce in request. It returns nil without

@@ -29,7 +29,7 @@ func newLargeFixture() (f *fixture, now time.Duration) {
 		if s.heardAt = now - time.Duration(random.Int64N(int64(heartbeat.Interval))); index/64%3 == 0 {
 			s.heardAt -= heartbeat.Timeout - heartbeat.Interval/2
 		}
-		s.host.activeAt = s.heardAt
+		f.tracker.activity.recordHost(s.host, s.heardAt)
 	}
 	return f, now
 }

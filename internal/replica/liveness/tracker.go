@@ -31,8 +31,8 @@ type trackedHost struct {
 	// isKeyConfirmed is set once a row has verified under key.
 	isKeyConfirmed   bool
 	incarnationCount int
-	// activeAt is the last time at which one of its incarnations was heard or added.
-	activeAt time.Duration
+	// activeStep is the last step in which one of its incarnations was heard or added, or 0.
+	activeStep int64
 }
 
 // A slot is what a member knows about one index. Its host is nil unless a live incarnation has the index.
@@ -64,8 +64,9 @@ func (s *slot) isUncertainAt(now time.Duration) bool {
 // A tracker holds what one member has heard from the incarnations.
 type tracker struct {
 	// slots is indexed by the index of an incarnation.
-	slots []slot
-	hosts map[schema.PublicKey]*trackedHost
+	slots    []slot
+	hosts    map[schema.PublicKey]*trackedHost
+	activity activityCounts
 	// outdatedHosts are those whose key has yet to be derived again.
 	outdatedHosts []*trackedHost
 	// previousKeysEnd is the time from which no previousKey is valid.
@@ -100,12 +101,13 @@ func (t *tracker) applyChange(now time.Duration, change state.IncarnationChange,
 			t.startObservation(s, now)
 		}
 		if s.host = t.addHost(change.HostKey, key); s.host != previousHost {
-			s.host.activeAt = now
+			t.activity.recordHost(s.host, now)
 		}
 	}
 	if previousHost != nil {
 		if previousHost.incarnationCount--; previousHost.incarnationCount == 0 {
 			delete(t.hosts, previousHost.publicKey)
+			t.activity.removeHost(previousHost)
 		}
 	}
 }
@@ -138,7 +140,8 @@ func (t *tracker) recordRow(now time.Duration, clock heartbeat.Clock, row *proto
 		return protocol.HeartbeatAck{}
 	}
 	if age, isCurrent := heartbeat.GetAge(row, clock); isCurrent {
-		s.heardAt, s.host.activeAt = max(s.heardAt, now-age), max(s.host.activeAt, now-age)
+		s.heardAt = max(s.heardAt, now-age)
+		t.activity.recordHost(s.host, now-age)
 		t.rowCount++
 	}
 	return key.CreateAck(s.id, row, clock)
@@ -174,9 +177,13 @@ func (t *tracker) outdateKeys(now time.Duration) {
 	t.previousKeysEnd = now + previousKeyLifetime
 }
 
-func (t *tracker) containsSlot(predicate func(*slot) bool) bool {
+// containsUncertainSlot scans the slots only for two timeouts after a start or an outage, since every status call asks.
+func (t *tracker) containsUncertainSlot(now time.Duration, predicate func(*slot) bool) bool {
+	if t.observingSince == 0 || now >= t.observingSince+2*heartbeat.Timeout {
+		return false
+	}
 	for index := range t.slots {
-		if predicate(&t.slots[index]) {
+		if s := &t.slots[index]; s.isUncertainAt(now) && predicate(s) {
 			return true
 		}
 	}
@@ -184,7 +191,7 @@ func (t *tracker) containsSlot(predicate func(*slot) bool) bool {
 }
 
 func (t *tracker) hasUncertainDeadline(now time.Duration) bool {
-	return t.containsSlot(func(s *slot) bool { return s.isUncertainAt(now) })
+	return t.containsUncertainSlot(now, func(*slot) bool { return true })
 }
 
 // listSilent returns the first MaxSuspects silent incarnations.
@@ -201,14 +208,7 @@ func (t *tracker) listSilent(now time.Duration) (silent schema.IndexSet) {
 // checkIsolation must run at every tick. It reports whether too few hosts reach this member for silence to mean
 // anything. It counts hosts, so that the processes of one cannot make a member assume a network fault.
 func (t *tracker) checkIsolation(now time.Duration) bool {
-	heardCount := 0
-	for _, host := range t.hosts { // the result does not depend on the order
-		if now-host.activeAt < hearingWindow {
-			if heardCount++; heardCount*minHeardRatio >= len(t.hosts) {
-				break
-			}
-		}
-	}
+	heardCount := t.activity.countHostsAfter(now - hearingWindow)
 	hasHeardEnough := heardCount*minHeardRatio >= len(t.hosts)
 	if hasHeardEnough || heardCount == 0 {
 		t.fewHeardSince = now

@@ -41,7 +41,7 @@ func (d *Detector) transferDeadlines(now time.Duration) {
 		return
 	}
 	transfer.reports = nil
-	if !d.tracker.containsSlot(func(s *slot) bool { return s.isUncertainAt(now) && s.canAdoptDeadline(now) }) {
+	if !d.tracker.containsUncertainSlot(now, func(s *slot) bool { return s.canAdoptDeadline(now) }) {
 		return
 	}
 	if nonce, ok := d.drawNonce(); ok {

@@ -9,8 +9,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// maxKeysPerJob keys take about 60 ms to derive. One job runs at a time, so a start or a rotation uses one core.
-const maxKeysPerJob = 1024
+// maxKeysPerJob keys take about 7 ms to derive, for which the verification of requests may wait. A host cannot be heard
+// without its key, so maxConcurrentJobs derive those of new hosts. After a rotation the previous keys serve, and one job does.
+const maxKeysPerJob, maxConcurrentJobs = 128, 8
 
 // updating is the part of a Detector that keeps its tracker in step with the state and with the member's key.
 type updating struct {
@@ -19,91 +20,102 @@ type updating struct {
 	changes []state.IncarnationChange
 	// trackedSize is the log size of the last view whose changes are all applied, or 0.
 	trackedSize int64
-	// isUpdating is set during work off the loop.
-	isUpdating bool
+	// isUpdating is set during a scan or the derivation for changes, and isRekeying during that for outdated hosts.
+	isUpdating, isRekeying bool
 }
 
 // updateTracker starts a scan of the committed state, once the last one is applied.
 func (d *Detector) updateTracker() {
 	previous, view := d.scanned, d.config.GetView()
+	d.deriveOutdatedKeys()
 	switch {
 	case d.isUpdating:
-	case len(d.changes) > 0 || len(d.tracker.outdatedHosts) > 0 || view == previous:
+	case len(d.changes) > 0 || view == previous:
 		d.continueUpdate()
 	default:
 		var changes []state.IncarnationChange
-		d.runOffLoop(func() { changes = view.ListIncarnationChanges(previous) }, func() {
+		d.isUpdating = true
+		d.config.Scheduler.Go(sched.Bulk, func() { changes = view.ListIncarnationChanges(previous) }, func() {
 			if previous == nil && len(changes) > 0 {
 				d.tracker.restartObservation(d.config.Scheduler.Now())
 			}
-			d.scanned, d.changes = view, changes
+			d.scanned, d.changes, d.isUpdating = view, changes, false
+			d.continueUpdate()
 		})
 	}
 }
 
-// continueUpdate applies the pending changes, and then derives the outdated keys.
+// continueUpdate applies the pending changes, as far as one round of jobs derives the keys of their hosts.
 func (d *Detector) continueUpdate() {
-	if len(d.changes) > 0 {
-		d.applyChanges()
+	if len(d.changes) == 0 {
+		if d.scanned != nil {
+			d.trackedSize = d.scanned.LogSize()
+		}
+		d.deriveOutdatedKeys()
 		return
 	}
-	if d.scanned != nil {
-		d.trackedSize = d.scanned.LogSize()
-	}
-	hosts := d.tracker.outdatedHosts[:min(len(d.tracker.outdatedHosts), maxKeysPerJob)]
-	var publicKeys []schema.PublicKey
-	for _, host := range hosts {
-		publicKeys = append(publicKeys, host.publicKey)
-	}
-	if len(hosts) > 0 {
-		d.deriveKeys(publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
-			for _, host := range hosts {
-				host.key = keys[host.publicKey]
-			}
-			d.tracker.outdatedHosts = d.tracker.outdatedHosts[len(hosts):]
-		})
-	}
-}
-
-// applyChanges applies the first changes, as far as one job derives the keys of their hosts.
-func (d *Detector) applyChanges() {
 	var publicKeys []schema.PublicKey
 	count := 0
-	for ; count < len(d.changes) && len(publicKeys) < maxKeysPerJob; count++ {
+	for ; count < len(d.changes) && len(publicKeys) < maxKeysPerJob*maxConcurrentJobs; count++ {
 		if change := &d.changes[count]; change.ID != 0 && d.tracker.hosts[change.HostKey] == nil {
 			publicKeys = append(publicKeys, change.HostKey)
 		}
 	}
-	d.deriveKeys(publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
-		for _, change := range d.changes[:count] {
-			d.tracker.applyChange(d.config.Scheduler.Now(), change, keys[change.HostKey])
-		}
-		d.changes = slices.Clip(d.changes[count:])
-	})
-}
-
-// deriveKeys omits done if the signing key has changed meanwhile.
-func (d *Detector) deriveKeys(publicKeys []schema.PublicKey, done func(map[schema.PublicKey]*heartbeat.Key)) {
-	keys, deriver := map[schema.PublicKey]*heartbeat.Key{}, d.deriver
-	d.runOffLoop(func() {
-		for _, publicKey := range publicKeys {
-			if keys[publicKey] == nil {
-				key, _ := deriver.DeriveKey(publicKey) // an enrolled key is valid
-				keys[publicKey] = &key
-			}
-		}
-	}, func() {
-		if d.deriver == deriver {
-			done(keys)
-		}
-	})
-}
-
-func (d *Detector) runOffLoop(work, done func()) {
 	d.isUpdating = true
-	d.config.Scheduler.Go(sched.Bulk, work, func() {
-		d.isUpdating = false
-		done()
+	d.deriveKeys(publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
+		if d.isUpdating = false; keys != nil {
+			for _, change := range d.changes[:count] {
+				d.tracker.applyChange(d.config.Scheduler.Now(), change, keys[change.HostKey])
+			}
+			d.changes = slices.Clip(d.changes[count:])
+		}
 		d.continueUpdate()
 	})
+}
+
+// deriveOutdatedKeys runs beside the updates, so that a rotation delays no new incarnation.
+func (d *Detector) deriveOutdatedKeys() {
+	hosts := d.tracker.outdatedHosts[:min(len(d.tracker.outdatedHosts), maxKeysPerJob)]
+	if d.isRekeying || len(hosts) == 0 {
+		return
+	}
+	var publicKeys []schema.PublicKey
+	for _, host := range hosts {
+		publicKeys = append(publicKeys, host.publicKey)
+	}
+	d.isRekeying = true
+	d.deriveKeys(publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
+		if d.isRekeying = false; keys != nil {
+			for _, host := range hosts {
+				host.key = keys[host.publicKey]
+			}
+			d.tracker.outdatedHosts = d.tracker.outdatedHosts[len(hosts):]
+		}
+		d.deriveOutdatedKeys()
+	})
+}
+
+// deriveKeys calls done with nil if the signing key has changed meanwhile.
+func (d *Detector) deriveKeys(publicKeys []schema.PublicKey, done func(map[schema.PublicKey]*heartbeat.Key)) {
+	keys, deriver, derived := map[schema.PublicKey]*heartbeat.Key{}, d.deriver, make([]*heartbeat.Key, len(publicKeys))
+	pendingCount := max(1, (len(publicKeys)+maxKeysPerJob-1)/maxKeysPerJob)
+	for job := range pendingCount {
+		d.config.Scheduler.Go(sched.Bulk, func() {
+			for position := job * maxKeysPerJob; position < min((job+1)*maxKeysPerJob, len(publicKeys)); position++ {
+				key, _ := deriver.DeriveKey(publicKeys[position]) // an enrolled key is valid
+				derived[position] = &key
+			}
+		}, func() {
+			if pendingCount--; pendingCount > 0 {
+				return
+			}
+			for position, publicKey := range publicKeys {
+				keys[publicKey] = derived[position]
+			}
+			if d.deriver != deriver {
+				keys = nil
+			}
+			done(keys)
+		})
+	}
 }
