@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
@@ -29,16 +28,13 @@ func replayRevocationList(ctx context.Context, t *testing.T, cluster *mockcluste
 	cluster.SetFault(serveRevocationList(list.Receipt, list.Raw), members...)
 }
 
-// serveRevocationList returns a fault that answers each GetRevocationList with der, as a patch if the query has a BaseHash.
+// serveRevocationList returns a fault that answers each GetRevocationList with der.
 func serveRevocationList(receipt *schema.Receipt, der []byte) mockcluster.Fault {
 	return func(call mockcluster.Call) {
-		switch message, isList := call.Message.(*protocol.GetRevocationList); {
-		case !isList:
-			call.Serve(call.Reply)
-		case message.Query.BaseHash == schema.Hash{}:
+		if _, isList := call.Message.(*protocol.GetRevocationList); isList {
 			call.Reply(&protocol.Committed{Receipt: *receipt, Signed: der})
-		default:
-			call.Reply(&protocol.Committed{Receipt: *receipt, Signed: pki.DiffRevocationLists(nil, der)})
+		} else {
+			call.Serve(call.Reply)
 		}
 	}
 }
@@ -195,7 +191,7 @@ func TestRevokedHostGetsTheRevocationListFromAQuorum(t *testing.T) {
 	cluster.SetFault(func(call mockcluster.Call) {
 		switch _, isList := call.Message.(*protocol.GetRevocationList); {
 		case isList && !hasReplied.Swap(true): // The first replica that the host asks is behind.
-			call.Reply(&protocol.Committed{Receipt: *old.Receipt, Signed: pki.DiffRevocationLists(nil, old.Raw)})
+			call.Reply(&protocol.Committed{Receipt: *old.Receipt, Signed: old.Raw})
 		case isServedToARevokedHost(call.Message):
 			call.Serve(call.Reply)
 		default:
@@ -260,7 +256,7 @@ func serveRotatedBundle(cluster *mockcluster.Cluster) {
 	cluster.EditLog(func(log *verifytest.Log) {
 		index, bundle, lists := log.AppendBundle()
 		log.Commit()
-		parts := protocol.PublicationParts{Bundle: string(bundle), SecondList: string(pki.DiffRevocationLists(nil, lists[1]))}
+		parts := protocol.PublicationParts{Bundle: string(bundle), SecondList: string(lists[1])}
 		publication = &protocol.Committed{Receipt: *log.BuildReceipt(index), Signed: lists[0], Publication: parts}
 	})
 	setListReply(cluster, publication)

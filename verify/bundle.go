@@ -136,13 +136,22 @@ func (b *Bundle) IsRetired(id schema.RootID) bool {
 }
 
 // VerifyRevocationLists checks that ders holds the CRL of each trusted root that the bundle's receipt proves.
-func (b *Bundle) VerifyRevocationLists(ders [][]byte) (lists []*x509.RevocationList, err error) {
+func (b *Bundle) VerifyRevocationLists(ders [][]byte) ([]*x509.RevocationList, error) {
+	return b.verifyRevocationLists(ders, parseRevocationList)
+}
+
+// VerifyRevocationListHeaders is VerifyRevocationLists, but leaves the entries encoded in Raw.
+func (b *Bundle) VerifyRevocationListHeaders(ders [][]byte) ([]*x509.RevocationList, error) {
+	return b.verifyRevocationLists(ders, parseRevocationListHeader)
+}
+
+func (b *Bundle) verifyRevocationLists(ders [][]byte, parse func([]byte) (*x509.RevocationList, error)) (lists []*x509.RevocationList, err error) {
 	roots := b.ListTrustedRoots()
 	if len(ders) != len(roots) || len(ders) != len(b.listHashes) {
 		return nil, invalid.Errorf("%d revocation lists are given for %d roots and %d logged lists", len(ders), len(roots), len(b.listHashes))
 	}
 	for i, der := range ders {
-		list, err := parseRevocationList(der)
+		list, err := parse(der)
 		if err == nil {
 			err = checkSignedContent(b.listHashes[i], roots[i].Certificate, list.RawTBSRevocationList, list.Signature)
 		}

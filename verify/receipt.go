@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/invalid"
 	"github.com/lomafreight/septet/schema"
 )
@@ -66,11 +67,19 @@ func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected 
 // VerifyRevocationList checks that the root signed the DER CRL and that receipt proves the entry
 // that logs it. Of two lists, the one with the larger receipt index is the newer.
 func (c *Chain) VerifyRevocationList(der []byte, receipt *schema.Receipt) (*x509.RevocationList, error) {
+	if _, err := c.VerifyRevocationListHeader(der, receipt); err != nil {
+		return nil, err
+	}
+	return parseRevocationList(der)
+}
+
+// VerifyRevocationListHeader is VerifyRevocationList, but leaves the entries encoded in Raw. That saves several hundred bytes for each.
+func (c *Chain) VerifyRevocationListHeader(der []byte, receipt *schema.Receipt) (*x509.RevocationList, error) {
 	entry, err := verifyEntryOfType[*schema.RevocationListEntry](c, receipt)
 	if err != nil {
 		return nil, err
 	}
-	list, err := parseRevocationList(der)
+	list, err := parseRevocationListHeader(der)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +134,14 @@ func checkSignedContent(expectedHash schema.Hash, root *x509.Certificate, tbs, s
 		return invalid.Errorf("check the root's signature: Ed25519 verification failure")
 	}
 	return nil
+}
+
+func parseRevocationListHeader(der []byte) (*x509.RevocationList, error) {
+	list, err := crl.ParseWithoutEntries(der)
+	if err != nil {
+		return nil, invalid.Errorf("parse revocation list: %w", err)
+	}
+	return list, nil
 }
 
 func parseRevocationList(der []byte) (*x509.RevocationList, error) {

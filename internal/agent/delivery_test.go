@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -51,7 +52,7 @@ func waitForFiles(t *testing.T, c *blocking.Client, directory string, revokedCou
 		}
 		if credential, err := credentials.Load(generation, chain); err == nil && credential.Key != nil {
 			content, _ := config.ReadRegularText(filepath.Join(generation, credentials.RevocationListFile)) // It may be a FIFO.
-			if lists, err := credentials.DecodeRevocationLists([]byte(content)); err == nil && lists[0].CheckSignatureFrom(credential.Root) == nil && len(lists[0].RevokedCertificateEntries) == revokedCount {
+			if lists, err := credentials.DecodeRevocationLists([]byte(content)); err == nil && lists[0].CheckSignatureFrom(credential.Root) == nil && countEntries(lists[0]) == revokedCount {
 				return credential
 			}
 		}
@@ -124,4 +125,8 @@ func TestUnrelatedKeyIsNotOverwritten(t *testing.T) {
 	if content, _ := os.ReadFile(keyPath); err == nil || string(content) != "the only copy" {
 		t.Fatalf("the write returned %v and left the key %.20q", err, content)
 	}
+}
+
+func countEntries(list *x509.RevocationList) int {
+	return len(testutil.Must(x509.ParseRevocationList(list.Raw)).RevokedCertificateEntries)
 }

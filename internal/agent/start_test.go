@@ -163,7 +163,7 @@ func TestFirstFilesHaveTheLatestRevocationList(t *testing.T) {
 		switch message, isList := call.Message.(*protocol.GetRevocationList); {
 		case !isList:
 			call.Serve(call.Reply)
-		case message.Query.BaseHash == schema.Hash{} && message.Query.MinIndex <= superseded.Number.Int64():
+		case message.Query.BaseIndex == 0 && message.Query.MinIndex <= superseded.Number.Int64():
 			call.Reply(&protocol.Committed{Receipt: *superseded.Receipt, Signed: superseded.Raw})
 		default: // The certificate arrives before the latest CRL.
 			call.Serve(func(reply protocol.Message) { time.AfterFunc(time.Second, func() { call.Reply(reply) }) })
@@ -183,7 +183,7 @@ func TestFirstFilesHaveTheLatestRevocationList(t *testing.T) {
 	})
 	lists, err := credentials.DecodeRevocationLists(content)
 	testutil.RequireNoError(t, err)
-	if count := len(lists[0].RevokedCertificateEntries); count != 1 {
+	if count := countEntries(lists[0]); count != 1 {
 		t.Errorf("the first CRL has %d entries, expected 1", count)
 	}
 }

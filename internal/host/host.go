@@ -96,7 +96,7 @@ func New(config Config) (*Host, error) {
 		Trust: store, Peers: h.Peers, Reader: h.Reader, GetHostKey: getHostKey,
 		Resolver: names.ResolverConfig{Random: config.Entropy, Continuous: config.KeepNamesFresh, Mirror: config.MirrorNames, Heartbeats: h.newVersion3Emitter()},
 	})
-	h.Revocations = revocation.New(e, revocation.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, Lookups: h.Lookups, Interval: config.RevocationInterval})
+	h.Revocations = revocation.New(e, revocation.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, Lookups: h.Lookups, Interval: config.RevocationInterval, IsRelay: config.IsRelay})
 	h.Renewals = renewal.New(e, renewal.Config{Trust: store, Submitter: h.Submitter, Revocations: h.Revocations})
 	h.startReconciler(&config)
 	if config.MirrorNames {

@@ -52,6 +52,7 @@ type Core struct {
 	registration *registration
 	forwarder    *forwarder
 	reads        *readCache
+	revocations  *revocationCache
 	heartbeats   *heartbeat.Forwarder
 	// head is served until headExpiry.
 	head       *schema.Head
@@ -66,7 +67,7 @@ func NewCore(config CoreConfig) (_ *Core, err error) {
 	}
 	c.host.Trust.Losses.Subscribe(func(loss trust.Loss) { c.names.DropHead(loss.ContainsHead) })
 	c.admission = newAdmission(c.host.Scheduler, newKeyCheck(upstream, func() *schema.Head { return c.names.Status().Head }))
-	c.heartbeats = newHeartbeatForwarder(c.host)
+	c.heartbeats, c.revocations = newHeartbeatForwarder(c.host), newRevocationCache(c)
 	c.forwarder, c.reads = newForwarder(c.host), newReadCache(c.host)
 	c.registration = &registration{host: c.host, scope: c.host.Lifetime.NewChild(), getAddress: config.GetAddress, findAddress: c.names.FindAddress}
 	c.registration.maintainEndpoint()

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"unsafe"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/schema"
@@ -17,39 +20,64 @@ type Publication struct {
 	// Bundle is an encoded schema.Bundle, or nil before its first version.
 	Bundle     []byte
 	BundleHash schema.Hash
+	// NewByteCount estimates the memory of Lists that the previous Publication does not share.
+	NewByteCount int
+
+	blocks []*revocationBlock
 }
 
 // A PublishedList is a CRL entry with its TBSCertList.
 type PublishedList struct {
 	LoggedRevocationList
-	TBS []byte
+	// Segments are the consecutive parts of the TBSCertList.
+	Segments [][]byte
 }
+
+// JoinTBS returns a copy of the TBSCertList.
+func (l *PublishedList) JoinTBS() []byte { return bytes.Join(l.Segments, nil) }
 
 // Publication returns the latest Publication, or nil until the authority is published. It is also nil from a recovery
 // until the next batch, and during the replacement of the root.
 func (v *View) Publication() *Publication { return v.publication }
 
 // derivePublication returns the Publication whose first CRL has index and the validity of issuance.
-func (o *origin) derivePublication(index int64, issuance schema.Issuance, roots *rootSet, records recordStore) (*Publication, error) {
-	publication, revocations := &Publication{Index: index}, listRevocations(records)
+func (o *origin) derivePublication(index int64, issuance schema.Issuance, roots *rootSet, revocations *blockBuilder) (*Publication, error) {
+	publication := &Publication{Index: index, NewByteCount: revocations.newByteCount, blocks: revocations.blocks}
+	entryLength := 0
+	for _, block := range revocations.blocks {
+		entryLength += len(block.encoded)
+	}
 	if roots.Bundle.Version != 0 {
 		publication.Index, publication.Bundle = index+int64(len(roots.Issuers)), wire.Marshal(&roots.Bundle)
 		publication.BundleHash = sha256.Sum256(publication.Bundle)
 	}
 	for i, issuer := range roots.Issuers {
 		entry := schema.RevocationListEntry{Issuance: issuance, Issuer: issuer}
-		tbs, err := o.profile.EncodeRevocationListTBS(publication.Index, &entry, revocations)
+		before, after, err := o.profile.FrameRevocationListTBS(publication.Index, &entry, entryLength)
 		if err != nil {
 			return nil, err
 		}
-		entry.TBSHash = sha256.Sum256(tbs)
-		publication.Lists = append(publication.Lists, PublishedList{LoggedRevocationList{index + int64(i), entry}, tbs})
+		segments := append(make([][]byte, 0, len(revocations.blocks)+2), before)
+		for _, block := range revocations.blocks {
+			segments = append(segments, block.encoded)
+		}
+		segments = append(segments, after)
+		digest := sha256.New()
+		for _, segment := range segments {
+			digest.Write(segment)
+		}
+		entry.TBSHash = schema.Hash(digest.Sum(nil))
+		publication.Lists = append(publication.Lists, PublishedList{LoggedRevocationList{index + int64(i), entry}, segments})
+		publication.NewByteCount += len(before) + len(after) + len(segments)*int(unsafe.Sizeof(before))
 	}
 	return publication, nil
 }
 
+// appendPublication first deletes the revocation records that have expired.
 func (t *transaction) appendPublication() {
-	publication, err := t.base.origin.derivePublication(t.getNextIndex(), t.makeIssuance(), t.cluster.getRoots(), t.records)
+	revocations := &blockBuilder{records: t.records, age: t.seal.Age, time: t.makeIssuance().NotBefore}
+	revocations.updateBlocks(cmp.Or(t.publication, new(Publication)).blocks, t.revokedIndexes)
+	publication, err := t.base.origin.derivePublication(t.getNextIndex(), t.makeIssuance(), t.cluster.getRoots(), revocations)
 	if err != nil {
 		panic(fmt.Sprintf("state: encode a CRL with the time and index of a batch: %v", err))
 	}

@@ -89,7 +89,7 @@ func (h *harness) requirePublishedRoots(expected string) *schema.Bundle {
 		statuses = append(statuses, fmt.Sprint(root.ID, " ", root.Status))
 	}
 	requireEqual(h, "roots", strings.Join(statuses, ", "), expected)
-	requireEqual(h, "publication after a restore", fmt.Sprint(h.restoreMachine().View().Publication()), fmt.Sprint(h.getView().Publication()))
+	requireEqual(h, "publication after a restore", formatPublication(h.restoreMachine().View().Publication()), formatPublication(h.getView().Publication()))
 	return bundle
 }
 

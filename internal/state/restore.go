@@ -194,8 +194,10 @@ func (r *Restorer) Finish() (*Machine, error) {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
 	if list := view.cluster.RevocationList; list != nil {
+		revocations := &blockBuilder{records: &overlay{base: view.records}}
+		revocations.updateBlocks(nil, nil)
 		var err error
-		view.publication, err = r.origin.derivePublication(list.Index, list.Entry.Issuance, view.cluster.getRoots(), &overlay{base: view.records})
+		view.publication, err = r.origin.derivePublication(list.Index, list.Entry.Issuance, view.cluster.getRoots(), revocations)
 		if err != nil {
 			return nil, fmt.Errorf("snapshot: encode the CRL at index %d: %w", list.Index, err)
 		}

@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -172,7 +170,7 @@ func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 		revocationTime = truncateToSecond(t.seal.Time)
 	}
 	t.storeRecord(key, &revocation{certificate, revocationTime})
-	t.revocationsChanged = true
+	t.revocationsChanged, t.revokedIndexes = true, append(t.revokedIndexes, certificate.Index)
 }
 
 // publishRevocationList appends a CRL entry if one is due. Revocation records change only in a
@@ -180,16 +178,6 @@ func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 func (t *transaction) publishRevocationList() {
 	if t.cluster.Membership.Authority == nil || t.cluster.getRoots().isReplacing() || !t.isRevocationListDue() {
 		return
-	}
-	var expired []trie.Key
-	for key, value := range t.records.Scan(kindRevocation.prefix()) {
-		// Both clocks must agree, since wall time may have jumped ahead and may step back.
-		if record := decodeRecord[revocation](value); record.EndAge < t.seal.Age && record.NotAfter < t.makeIssuance().NotBefore {
-			expired = append(expired, key)
-		}
-	}
-	for _, key := range expired {
-		t.records.Delete(key)
 	}
 	t.appendPublication()
 	if t.announcesRevocationLists() {
@@ -221,15 +209,6 @@ func (t *transaction) isRevocationListDue() bool {
 		return true
 	}
 	return t.seal.Time < last.NotBefore || t.seal.Time >= last.NotBefore+lifetime/2
-}
-
-func listRevocations(records recordStore) []pki.Revocation {
-	revocations := make([]pki.Revocation, 0, records.Count(kindRevocation.prefix()))
-	for _, value := range records.Scan(kindRevocation.prefix()) {
-		record := decodeRecord[revocation](value)
-		revocations = append(revocations, pki.Revocation{Index: record.Index, Time: record.Time})
-	}
-	return revocations
 }
 
 // extendRevocation keeps the serial number of certificate in the CRL until it expires, if it is there.

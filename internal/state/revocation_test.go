@@ -16,8 +16,8 @@ import (
 // requireRevoked requires that the current CRL is valid now and lists exactly the expected indexes.
 func (h *harness) requireRevoked(expected ...int64) {
 	h.Helper()
-	tbs := h.getView().Publication().Lists[0].TBS
-	requireEqual(h, "TBSCertList after a restore", string(h.restoreMachine().View().Publication().Lists[0].TBS), string(tbs))
+	tbs := h.getView().Publication().Lists[0].JoinTBS()
+	requireEqual(h, "TBSCertList after a restore", string(h.restoreMachine().View().Publication().Lists[0].JoinTBS()), string(tbs))
 	requireEqual(h, "hash of the TBSCertList", sha256.Sum256(tbs), h.getView().Publication().Lists[0].Entry.TBSHash)
 	list, err := x509.ParseRevocationList(pki.Assemble(tbs, h.signWithCAKey(0, tbs)))
 	h.requireNoError(err)
@@ -177,4 +177,12 @@ func TestRevocationIsNotDatedAfterItsList(t *testing.T) {
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
 	requireEqual(t, "revocation time", listRevocations(&overlay{base: h.getView().records})[0].Time, h.getView().Publication().Lists[0].Entry.NotBefore)
+}
+
+func listRevocations(records recordStore) (revocations []pki.Revocation) {
+	for _, value := range records.Scan(kindRevocation.prefix()) {
+		record := decodeRecord[revocation](value)
+		revocations = append(revocations, pki.Revocation{Index: record.Index, Time: record.Time})
+	}
+	return revocations
 }

@@ -48,7 +48,7 @@ func (h *harness) requireRoots(expected string) {
 	}
 	requireEqual(h, "roots", strings.Join(statuses, ", "), expected)
 	requireEqual(h, "CRL count", len(h.getView().Publication().Lists), max(1, len(statuses)-strings.Count(expected, "retired")))
-	requireEqual(h, "publication after a restore", fmt.Sprint(h.restoreMachine().View().Publication()), fmt.Sprint(h.getView().Publication()))
+	requireEqual(h, "publication after a restore", formatPublication(h.restoreMachine().View().Publication()), formatPublication(h.getView().Publication()))
 	h.requireModelAgrees()
 }
 

@@ -40,6 +40,8 @@ type transaction struct {
 	revocationsChanged bool
 	hasLossVote        bool
 	publication        *Publication
+	// revokedIndexes are those of the revocation records that the batch has added.
+	revokedIndexes []int64
 	// terms are those of the next certificate entry. The effect of its request sets them.
 	terms schema.CertificateTerms
 	// issuance is the validity period of that certificate.

@@ -187,7 +187,7 @@ var mutants = []mutant{
 	},
 	{
 		"a host takes an outdated CRL for current", "internal/host/revocation/tracker.go",
-		"t.rankList(current.list) >= index", "current.list != nil",
+		"t.RankList(current.list) >= index", "current.list != nil",
 		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
 	},
 	{

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
@@ -72,11 +73,13 @@ func EncodeCertificate(certificates ...*x509.Certificate) (encoded []byte) {
 }
 
 // EncodeRevocationLists returns lists as PEM.
-func EncodeRevocationLists(lists []*x509.RevocationList) (encoded []byte) {
+func EncodeRevocationLists(lists []*x509.RevocationList) []byte {
+	var output bytes.Buffer
 	for _, list := range lists {
-		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: revocationListBlockType, Bytes: list.Raw})...)
+		output.Grow(len(list.Raw)/48*65 + 128)                                              // A line has 48 bytes. A buffer that doubles would take up to twice the memory.
+		_ = pem.Encode(&output, &pem.Block{Type: revocationListBlockType, Bytes: list.Raw}) // A Buffer cannot fail.
 	}
-	return encoded
+	return output.Bytes()
 }
 
 // CheckOutsideGeneration fails if path, which has no links, is a generation or is in one. The link CurrentLink leads
@@ -228,10 +231,10 @@ func loadReceipt(readText textReader, path string, chain *verify.Chain) (*schema
 	return receipt, nil
 }
 
-// DecodeRevocationLists is the inverse of EncodeRevocationLists. It checks no signature.
+// DecodeRevocationLists is the inverse of EncodeRevocationLists. It checks no signature, and leaves the entries encoded.
 func DecodeRevocationLists(content []byte) (lists []*x509.RevocationList, err error) {
 	for block, rest := pem.Decode(content); block != nil && block.Type == revocationListBlockType; block, rest = pem.Decode(rest) {
-		list, err := x509.ParseRevocationList(block.Bytes)
+		list, err := crl.ParseWithoutEntries(block.Bytes)
 		if err != nil {
 			return nil, err
 		}

@@ -104,8 +104,8 @@ func (c *call) callRelays() {
 			binary.BigEndian.PutUint64(word, c.set.env.Random.Uint64())
 		}
 	}
-	if c.options.Route == RelaysOnly {
-		r.policy.FirstRank = c.options.FirstRank
+	if r.policy.FirstRank = c.options.FirstRank; c.options.Route == ViaRelays { // A poll takes turns among the first relays.
+		r.policy.FirstRank %= relayConnectionCount + 1
 	}
 	c.relayed = r
 	relays.caller.Start(r.policy)

@@ -46,7 +46,7 @@ func (t *Tracker) SelectBundle(leaf *x509.Certificate, own *verify.Bundle) *veri
 	return nil
 }
 
-// rankBundle is rankList for the version of bundle.
+// rankBundle is RankList for the version of bundle.
 func (t *Tracker) rankBundle(bundle *verify.Bundle) int64 {
 	return t.config.Trust.ClampIndex(bundle.Version, bundle.Receipt)
 }
@@ -62,5 +62,5 @@ func (t *Tracker) getMinListIndex() int64 {
 // hasFetchedListSince reports whether a replica has supplied the held CRL, and its index is at least minIndex.
 func (t *Tracker) hasFetchedListSince(minIndex int64) bool {
 	list := t.GetList()
-	return list != nil && list.Receipt != nil && t.rankList(list) >= minIndex
+	return list != nil && list.Receipt != nil && t.RankList(list) >= minIndex
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/submit"
@@ -23,6 +23,8 @@ const (
 	// hedgeDelay separates the attempts to fetch a CRL. The whole fleet fetches at once, so an
 	// early hedge would dial from every host. Two silent replicas still leave time within 5 seconds.
 	hedgeDelay = 1500 * time.Millisecond
+	// relayHedgeDelay is that of a relay, for which its hosts wait.
+	relayHedgeDelay = 400 * time.Millisecond
 	// memberRetryDelay separates the calls to one member in a poll.
 	memberRetryDelay = 500 * time.Millisecond
 	// lookupRetryDelay only paces the retries of a lookup. The resolver limits the rate of its syncs.
@@ -78,44 +80,67 @@ func (t *Tracker) FetchStale(scope *sched.Scope, done func(*List, error)) {
 	t.fetchList(scope, t.getMinListIndex(), peers.Options{HedgesEarly: true}, done)
 }
 
-// buildQuery returns the query for a CRL, and the encoded bundle that the reply may omit.
-func (t *Tracker) buildQuery(minIndex int64) (query protocol.RevocationListQuery, heldBundle []byte) {
-	if bundle := t.config.Trust.GetBundle(); bundle != nil {
-		heldBundle = bundle.Encoded
+// A query is a call for a CRL, with what its reply may omit.
+type query struct {
+	*protocol.GetRevocationList
+	// base is the DER CRL of BaseIndex, and bundle the encoded one of BundleHash. Either may be nil.
+	base, bundle []byte
+}
+
+// buildQuery asks for a patch to base, unless that is nil.
+func (t *Tracker) buildQuery(minIndex int64, base *List) *query {
+	q := new(query)
+	if base != nil {
+		q.base = base.Raw
 	}
-	return protocol.RevocationListQuery{MinIndex: minIndex, BundleHash: sha256.Sum256(heldBundle)}, heldBundle
+	if bundle := t.config.Trust.GetBundle(); bundle != nil {
+		q.bundle = bundle.Encoded
+	}
+	q.GetRevocationList = &protocol.GetRevocationList{Query: protocol.RevocationListQuery{MinIndex: minIndex, BaseIndex: base.getIndex(), BundleHash: sha256.Sum256(q.bundle)}}
+	return q
 }
 
 // fetchList gets a CRL with an index of at least minIndex, as a patch to the held one, and returns the newer of the two.
 func (t *Tracker) fetchList(scope *sched.Scope, minIndex int64, options peers.Options, done func(*List, error)) {
-	query, heldBundle := t.buildQuery(minIndex)
-	base := t.GetList()
-	options.MinTimeout = hedgeDelay
-	env.Compute(t.env, sched.Urgent, func() (*protocol.GetRevocationList, error) {
-		if base != nil {
-			query.BaseHash = sha256.Sum256(base.RawTBSRevocationList)
+	options.Route, options.MinTimeout = peers.ViaRelays, hedgeDelay
+	if t.config.IsRelay {
+		options.MinTimeout = relayHedgeDelay
+	}
+	t.sendQuery(scope, t.buildQuery(minIndex, t.GetList()), options, env.Then(done, func(list *List) { t.observeFetch(scope, list, done) }))
+}
+
+// sendQuery takes a patch that fails for no proof of a lie, since the base may be of a dropped branch. After two it asks for the whole list.
+func (t *Tracker) sendQuery(scope *sched.Scope, q *query, options peers.Options, done func(*List, error)) {
+	hasFailedPatch, minIndex := false, q.Query.MinIndex
+	peers.Call(t.config.Peers, scope, options, q.GetRevocationList, func(reply *protocol.Committed) (*List, error) {
+		if reply.Receipt.Index < minIndex {
+			return nil, fmt.Errorf("revocation list has index %d, expected at least %d", reply.Receipt.Index, minIndex)
 		}
-		return &protocol.GetRevocationList{Query: query}, nil
-	}, func(message *protocol.GetRevocationList, _ error) {
-		peers.Call(t.config.Peers, scope, options, message, func(reply *protocol.Committed) (list *List, err error) {
-			der := reply.Signed
-			if base != nil {
-				der, err = pki.PatchRevocationList(base.RawTBSRevocationList, reply.Signed)
-			}
-			if err == nil {
-				list, err = t.verifyReply(der, reply, heldBundle)
-			}
-			if err == nil && list.getIndex() < minIndex {
-				err = fmt.Errorf("revocation list has index %d, expected at least %d", list.getIndex(), minIndex)
-			}
+		switch list, err := t.verifyReply(q, reply); {
+		case err == nil || q.base == nil || !crl.IsPatch(reply.Signed):
 			return list, err
-		}, env.Then(done, func(list *List) { t.observeFetch(scope, list, done) }))
-	})
+		case hasFailedPatch:
+			return nil, nil
+		default:
+			hasFailedPatch = true
+			return nil, schema.Refuse(schema.Unavailable, "patch to the revocation list with index %d: %v", q.Query.BaseIndex, err)
+		}
+	}, env.Then(done, func(list *List) {
+		if list == nil {
+			t.sendQuery(scope, t.buildQuery(minIndex, nil), options, done)
+		} else {
+			done(list, nil)
+		}
+	}))
 }
 
 // verifyReply runs off the loop.
-func (t *Tracker) verifyReply(der []byte, reply *protocol.Committed, heldBundle []byte) (*List, error) {
-	list, err := verifyPublication(t.config.Trust.GetChain(), der, reply, heldBundle)
+func (t *Tracker) verifyReply(q *query, reply *protocol.Committed) (*List, error) {
+	der, err := crl.ApplyPatch(q.base, reply.Signed)
+	if err != nil {
+		return nil, err
+	}
+	list, err := verifyPublication(t.config.Trust.GetChain(), der, reply, q.bundle)
 	if err != nil {
 		return nil, err
 	}
@@ -172,9 +197,19 @@ func (t *Tracker) fetchFromMember(scope *sched.Scope, member *schema.Member, con
 		})
 	}
 	connect(scope, member, env.Then(retryLater, func(connection *peers.Connection) {
-		query, heldBundle := t.buildQuery(0)
-		trust.CallPeer(scope, connection, &protocol.GetRevocationList{Query: query}, env.Then(retryLater, func(reply *protocol.Committed) {
-			env.Compute(t.env, sched.Urgent, func() (*List, error) { return t.verifyReply(reply.Signed, reply, heldBundle) }, done)
-		}))
+		t.queryMember(scope, connection, t.buildQuery(0, t.GetList()), retryLater, done)
+	}))
+}
+
+// queryMember calls retry if no reply arrives. It asks for the whole list after a patch that fails.
+func (t *Tracker) queryMember(scope *sched.Scope, connection *peers.Connection, q *query, retry, done func(*List, error)) {
+	trust.CallPeer(scope, connection, q.GetRevocationList, env.Then(retry, func(reply *protocol.Committed) {
+		env.Compute(t.env, sched.Urgent, func() (*List, error) { return t.verifyReply(q, reply) }, func(list *List, err error) {
+			if err != nil && q.base != nil && crl.IsPatch(reply.Signed) {
+				t.queryMember(scope, connection, t.buildQuery(0, nil), retry, done)
+			} else {
+				done(list, err)
+			}
+		})
 	}))
 }

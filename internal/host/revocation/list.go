@@ -1,20 +1,20 @@
 package revocation
 
 import (
-	"cmp"
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/invalid"
-	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
 // A List is a CRL with the proof that it is in the log. It is that of the oldest trusted root,
-// and lists the revoked certificates of every root.
+// and lists the revoked certificates of every root. Its entries stay encoded, unless it is a result of DecodeEntries.
 type List struct {
 	*x509.RevocationList
 	// Receipt is nil only in a list that was given to Tracker.Restore.
@@ -23,6 +23,61 @@ type List struct {
 	Bundle *verify.Bundle
 
 	otherLists []*x509.RevocationList
+	// cache is nil in a List that another package has built.
+	cache *listCache
+}
+
+// A listCache holds what is derived from a List.
+type listCache struct {
+	index crl.Index
+	// decoded is nil until DecodeEntries.
+	decoded atomic.Pointer[List]
+}
+
+// newList takes the CRL of each trusted root of bundle.
+func newList(lists []*x509.RevocationList, receipt *schema.Receipt, bundle *verify.Bundle) *List {
+	l := &List{RevocationList: lists[0], Receipt: receipt, Bundle: bundle, otherLists: lists[1:]}
+	l.cache = l.getCache()
+	return l
+}
+
+func (l *List) getCache() *listCache {
+	if l.cache != nil {
+		return l.cache
+	}
+	parts, _ := crl.Split(l.Raw) // It has been parsed.
+	return &listCache{index: crl.NewIndex(parts.Entries)}
+}
+
+// DecodeEntries returns l with the RevokedCertificateEntries of each CRL, which take about 500 bytes each. Each call with
+// one l has the same result. L may be nil.
+func DecodeEntries(l *List) *List {
+	if l == nil {
+		return nil
+	}
+	cache := l.getCache()
+	if cache.decoded.Load() == nil {
+		lists := l.listOwn()
+		for position, list := range lists {
+			if decoded, err := x509.ParseRevocationList(list.Raw); err == nil { // A list that a root has signed has no invalid entry.
+				lists[position] = decoded
+			}
+		}
+		cache.decoded.CompareAndSwap(nil, newList(lists, l.Receipt, l.Bundle))
+	}
+	return cache.decoded.Load()
+}
+
+// ListOwnEncodings returns the DER CRL of each trusted root of l.
+func ListOwnEncodings(l *List) (ders [][]byte) {
+	for _, list := range l.listOwn() {
+		ders = append(ders, list.Raw)
+	}
+	return ders
+}
+
+func (l *List) listOwn() []*x509.RevocationList {
+	return append([]*x509.RevocationList{l.RevocationList}, l.otherLists...)
 }
 
 // IsRevoked reports whether the list names certificate. A nil list names none.
@@ -31,18 +86,13 @@ func (l *List) IsRevoked(certificate *x509.Certificate) bool {
 }
 
 // IsSerialRevoked is IsRevoked for a serial number, which is the certificate's log index.
-func (l *List) IsSerialRevoked(serial int64) (isRevoked bool) {
-	if l != nil { // Every CRL of the cluster is in ascending order.
-		_, isRevoked = slices.BinarySearchFunc(l.RevokedCertificateEntries, serial, func(entry x509.RevocationListEntry, serial int64) int {
-			return cmp.Compare(entry.SerialNumber.Int64(), serial)
-		})
-	}
-	return isRevoked
+func (l *List) IsSerialRevoked(serial int64) bool {
+	return l != nil && l.getCache().index.Contains(serial)
 }
 
 // ListAll returns the CRL of every root of the list's bundle that has one, the extra roots included.
 func (l *List) ListAll() []*x509.RevocationList {
-	lists := append([]*x509.RevocationList{l.RevocationList}, l.otherLists...)
+	lists := l.listOwn()
 	for _, root := range l.Bundle.ExtraRoots {
 		if root.RevocationList != nil {
 			lists = append(lists, root.RevocationList)
@@ -86,7 +136,7 @@ func VerifyStored(bundle *verify.Bundle, lists []*x509.RevocationList) (*List, e
 	if signed == nil {
 		return nil, invalid.Errorf("no trusted root has signed the revocation list")
 	}
-	return &List{RevocationList: signed[0], Bundle: bundle, otherLists: signed[1:]}, nil
+	return newList(signed, nil, bundle), nil
 }
 
 // verifyPublication verifies a reply to GetRevocationList whose first CRL is der.
@@ -94,11 +144,14 @@ func verifyPublication(chain *verify.Chain, der []byte, reply *protocol.Committe
 	receipt := reply.Receipt
 	entry, _ := schema.ParseEntry(receipt.Entry) // either verification reports an error
 	if _, hasBundle := entry.(*schema.BundleEntry); !hasBundle {
-		parsed, err := chain.VerifyRevocationList(der, &receipt)
+		parsed, err := chain.VerifyRevocationListHeader(der, &receipt)
 		if err == nil && parsed.Number.Int64() != receipt.Index {
 			err = invalid.Errorf("reply omits the bundle at index %d", parsed.Number)
 		}
-		return &List{RevocationList: parsed, Receipt: &receipt, Bundle: chain.InitialBundle()}, err
+		if err != nil {
+			return nil, err
+		}
+		return newList([]*x509.RevocationList{parsed}, &receipt, chain.InitialBundle()), nil
 	}
 	if reply.Publication.Bundle != "" {
 		heldBundle = []byte(reply.Publication.Bundle)
@@ -109,14 +162,12 @@ func verifyPublication(chain *verify.Chain, der []byte, reply *protocol.Committe
 	}
 	ders := [][]byte{der}
 	if reply.Publication.SecondList != "" {
-		// An error leaves a nil result, which fails the verification.
-		base, _, _ := pki.Split(der)
-		second, _ := pki.PatchRevocationList(base, []byte(reply.Publication.SecondList))
+		second, _ := crl.ApplyPatch(der, []byte(reply.Publication.SecondList)) // An error leaves nil, which fails the verification.
 		ders = append(ders, second)
 	}
-	lists, err := bundle.VerifyRevocationLists(ders)
+	lists, err := bundle.VerifyRevocationListHeaders(ders)
 	if err != nil {
 		return nil, err
 	}
-	return &List{RevocationList: lists[0], Receipt: &receipt, Bundle: bundle, otherLists: lists[1:]}, nil
+	return newList(lists, &receipt, bundle), nil
 }

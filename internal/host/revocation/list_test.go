@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -16,9 +16,9 @@ import (
 func commitPublication(t *testing.T, log *verifytest.Log, extraRoots ...schema.ExtraRoot) *protocol.Committed {
 	index, encoded, lists := log.AppendBundle(extraRoots...)
 	log.Commit()
-	base, _, err := pki.Split(lists[0])
+	second, err := crl.Split(lists[1])
 	testutil.RequireNoError(t, err)
-	parts := protocol.PublicationParts{Bundle: string(encoded), SecondList: string(pki.DiffRevocationLists(base, lists[1]))}
+	parts := protocol.PublicationParts{Bundle: string(encoded), SecondList: string(crl.EncodePatch(second, crl.Changes{}))}
 	return &protocol.Committed{Receipt: *log.BuildReceipt(index), Signed: lists[0], Publication: parts}
 }
 

@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
@@ -18,6 +19,8 @@ const (
 	revokedHostInterval = 3 * time.Second
 	// fetchTimeout doubles with each failure, so that a long list cannot outlast every fetch.
 	fetchTimeout = 5 * time.Second
+	// After maxRelayedFailures fetches, the next goes to the replicas even if the relays claim to wait for them.
+	maxRelayedFailures = 2
 )
 
 // A poller decides when a Tracker fetches. It runs one fetch at a time.
@@ -26,6 +29,8 @@ type poller struct {
 	isFetching bool
 	// hasAnnouncement and isDue record the events that have arrived during a fetch.
 	hasAnnouncement, isDue bool
+	// observedIndex is the argument of ObserveAnnouncement since the last fetch started, or 0.
+	observedIndex int64
 	// timer is cancelled when another replaces it.
 	timer                   *sched.Scope
 	pollCount, failureCount int
@@ -43,6 +48,14 @@ func (t *Tracker) Start() {
 	t.startConfirmationTimer(quorumTimeout)
 	p.setTimer(0)
 	t.config.Lookups.KeepStarting(func(resolver *names.Resolver) { p.watchAnnouncements(resolver, 1) })
+}
+
+// ObserveAnnouncement makes a started Tracker fetch the CRL with index, which a fresh head of another resolver announces.
+func (t *Tracker) ObserveAnnouncement(index int64) {
+	if p := t.poller; p != nil && index > t.RankList(t.GetList()) {
+		p.observedIndex, p.hasAnnouncement = index, true
+		p.startFetchIfNeeded()
+	}
 }
 
 func (p *poller) watchAnnouncements(resolver *names.Resolver, failureCount int) {
@@ -81,8 +94,11 @@ func (p *poller) startFetchIfNeeded() {
 	isFresh, isUnauthorized := err == nil, refusal != nil && refusal.Code == schema.Unauthorized
 	p.isRefusalExplained = p.isRefusalExplained && isUnauthorized
 	finish := func(err error) { p.finishFetch(isFresh, err) }
-	p.isFetching = true
+	observedIndex := p.observedIndex
+	p.isFetching, p.observedIndex = true, 0
 	switch list, isCurrent := p.GetCurrentList(); {
+	case observedIndex > max(index, p.RankList(list)):
+		p.fetchWithTimeout(observedIndex, 0, finish)
 	case isCurrent && list.Receipt != nil:
 		finish(nil)
 	case index > 0:
@@ -140,8 +156,16 @@ func (p *poller) getInterval() time.Duration {
 	return cmp.Or(p.config.Interval, interval)
 }
 
+// newFetchScope has no visible deadline for the first fetches of a host with relays. A call would otherwise turn to the replicas
+// before it, and the whole fleet would do so whenever they sign a list late.
 func (p *poller) newFetchScope() *sched.Scope {
-	return p.env.Lifetime.WithTimeout(backoff.Compute(p.env.Random, fetchTimeout, defaultInterval, p.failureCount+1))
+	timeout := backoff.Compute(p.env.Random, fetchTimeout, defaultInterval, p.failureCount+1)
+	if !p.config.Peers.HasRelays() || p.failureCount >= maxRelayedFailures {
+		return p.env.Lifetime.WithTimeout(timeout)
+	}
+	scope := p.env.Lifetime.NewChild()
+	scope.After(timeout, func() { scope.Cancel(context.DeadlineExceeded) })
+	return scope
 }
 
 // pollWithTimeout gets the latest CRL without a sync. The one replica that a fetch asks may be behind, or lie.

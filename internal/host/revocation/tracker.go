@@ -1,7 +1,7 @@
 // Package revocation holds a host's one CRL, and the bundle of roots that is logged with it.
 //
 // Each name sync proves the index of the latest CRL, so the host fetches only when that changes. While no sync
-// does, it asks one replica after another.
+// does, it asks one relay or replica after another.
 //
 // Invariants: the held CRL is replaced only by a later one, or by the announced one. The first CRL after a recovery
 // follows a dropped one, whatever their indexes. It counts as current only while a fresh name sync announces no later one.
@@ -36,6 +36,8 @@ type Config struct {
 	Lookups *lookup.Service
 	// Interval, unless 0, is the time between fetches while no CRL is announced.
 	Interval time.Duration
+	// IsRelay is set if hosts fetch the CRL from this one.
+	IsRelay bool
 }
 
 // A Tracker keeps the CRL up to date once it is started. GetList, GetState and IsCurrent may be called from any goroutine.
@@ -87,7 +89,7 @@ func (t *Tracker) GetState() (list *List, isConfirming bool) {
 func (t *Tracker) GetCurrentList() (list *List, isCurrent bool) {
 	index, _ := t.lookUpAnnouncedIndex()
 	current := t.current.Load()
-	return current.list, index > 0 && t.rankList(current.list) >= index && !t.isListLost(current)
+	return current.list, index > 0 && t.RankList(current.list) >= index && !t.isListLost(current)
 }
 
 func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
@@ -111,8 +113,8 @@ func (t *Tracker) Restore(restored *List) {
 	}
 }
 
-// rankList returns the index by which list, which may be nil, compares with the CRLs of the current log.
-func (t *Tracker) rankList(list *List) int64 {
+// RankList returns the index by which list, which may be nil, compares with the CRLs of the current log.
+func (t *Tracker) RankList(list *List) int64 {
 	if list == nil {
 		return 0
 	}
@@ -122,7 +124,7 @@ func (t *Tracker) rankList(list *List) int64 {
 // observeFetch takes a verified list unless it is older, and returns the held list.
 func (t *Tracker) observeFetch(scope *sched.Scope, list *List, done func(*List, error)) {
 	t.config.Trust.ObserveHead(&list.Receipt.Head)
-	if held := t.current.Load(); t.isListLost(held) || t.rankList(list) > t.rankList(held.list) || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
+	if held := t.current.Load(); t.isListLost(held) || t.RankList(list) > t.RankList(held.list) || list.getIndex() == held.list.getIndex() && held.list.Receipt == nil {
 		t.config.Trust.SetBundle(list.Bundle)
 		t.setList(list)
 	}

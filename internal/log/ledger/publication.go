@@ -31,7 +31,10 @@ func (p *SignedPublication) Wire(c *wire.Codec) {
 		wire.Int64(c, &list.Index)
 		list.Entry.Issuance.Wire(c)
 		list.Entry.Issuer.Wire(c)
-		c.Bytes(&list.TBS, math.MaxInt32)
+		tbs := list.JoinTBS()
+		if c.Bytes(&tbs, math.MaxInt32); c.Decoding() {
+			list.Segments = [][]byte{tbs}
+		}
 	})
 	c.Bytes(&p.Bundle, math.MaxInt32)
 	p.BundleHash.Wire(c)

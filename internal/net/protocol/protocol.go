@@ -31,11 +31,11 @@ type Message wire.Message
 // Released programs have used the codes 8, 9, 11, 20, 135 and 136, which are not used again.
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
-	6: &GetConsistency{}, 7: &GetRevocationList{}, 10: &Cancel{},
+	6: &GetConsistency{}, 7: &GetRevocationListV3{}, 10: &Cancel{},
 	12: &Hedge{}, 13: &GetKeyAccounts{}, 14: &Run{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
-	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{},
+	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{}, 35: &GetRevocationList{},
 	40: &RelayedSubmit{},
 	60: &GetGrant{},
 
@@ -153,7 +153,7 @@ type Committed struct {
 type PublicationParts struct {
 	// Bundle is the encoded schema.Bundle, or empty if the caller has it.
 	Bundle string
-	// SecondList is the CRL of a second trusted root, as a patch to the first TBSCertList.
+	// SecondList is the CRL of a second trusted root, as a patch to the first.
 	SecondList string
 }
 
@@ -235,29 +235,25 @@ type ConsistencyReply struct {
 // Wire implements wire.Message.
 func (m *ConsistencyReply) Wire(c *wire.Codec) { m.Proof.Wire(c) }
 
-// GetRevocationList asks for the replica's latest CRL. It needs no enrolment.
+// GetRevocationList asks for the latest CRL of a replica or a relay. It needs no enrolment.
 type GetRevocationList struct {
 	Query RevocationListQuery
 }
 
 // Wire implements wire.Message.
 func (m *GetRevocationList) Wire(c *wire.Codec) {
-	wire.Extension(c, &m.Query, func(c *wire.Codec, query *RevocationListQuery) {
-		wire.Int64(c, &query.MinIndex)
-		query.BaseHash.Wire(c)
-		query.BundleHash.Wire(c)
-	})
+	wire.Int64(c, &m.Query.MinIndex)
+	wire.Int64(c, &m.Query.BaseIndex)
+	m.Query.BundleHash.Wire(c)
 }
 
-// A RevocationListQuery says which CRL the caller needs, and which it has. The zero query gets
-// the CRL of root 0 with the receipt of its own entry.
+// A RevocationListQuery says which CRL the caller needs, and which it has.
 type RevocationListQuery struct {
 	// MinIndex is the lowest acceptable index. With 0, only a voting member answers, and with a CRL
 	// that is at least as new as any in a head that it has cosigned.
 	MinIndex int64
-	// BaseHash, unless zero, is the SHA-256 of a TBSCertList. The reply then holds the input of
-	// pki.PatchRevocationList for that base.
-	BaseHash schema.Hash
+	// BaseIndex is the number of the caller's CRL, or 0. The reply may hold a patch to that, as the input of crl.ApplyPatch.
+	BaseIndex int64
 	// BundleHash is the SHA-256 of the encoded schema.Bundle that the caller has, which may be empty.
 	BundleHash schema.Hash
 }

@@ -78,15 +78,6 @@ func getCallerAccount(view *state.View, key schema.PublicKey) admission.Account 
 	return unenrolledAccount
 }
 
-// GetOwnerAccount is GetAccount for any key. A retired key shares the account of its owner, and unknown keys share one.
-func GetOwnerAccount(view *state.View, key schema.PublicKey) admission.Account {
-	account := getCallerAccount(view, key)
-	if owner := view.GetKeyOwner(key); account == unenrolledAccount && owner != "" {
-		return admission.Account("host " + owner)
-	}
-	return account
-}
-
 // Submit either returns a refusal, or calls reply with an Accepted and later with the result.
 func (c *Client) Submit(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
 	return c.startCall(encoded, &waiter{client: c, payer: c.getPayer(), key: c.key, callID: id, reply: reply})

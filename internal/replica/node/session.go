@@ -134,8 +134,10 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.getRegistrations(call, reply)
 	case *protocol.GetReceipt:
 		return s.serveRead(reply, func() *schema.Refusal { return s.getReceipt(call.Index, reply) })
-	case *protocol.GetRevocationList:
-		return s.getRevocationList(call.Query, reply)
+	case *protocol.GetRevocationList: // Any key may call, since a CRL follows from the public log and a revoked host's workloads need it.
+		return n.revocations.ServeQuery(call.Query, reply)
+	case *protocol.GetRevocationListV3:
+		return n.revocations.ServeVersion3Query(call, reply)
 	default:
 		return schema.Refuse(schema.Malformed, "%T is not a call", call)
 	}
@@ -273,12 +275,6 @@ func (s *Session) getReceipt(index int64, reply func(protocol.Message)) *schema.
 		}
 		return &protocol.Committed{Receipt: *receipt}
 	})
-}
-
-// getRevocationList serves any key, since a CRL follows from the public log and a revoked host's
-// workloads need it. The keys that were never enrolled have one share of the link together.
-func (s *Session) getRevocationList(query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
-	return s.node.revocations.ServeQuery(string(ingress.GetOwnerAccount(s.node.executor.GetView(), s.key)), query, reply)
 }
 
 // readLog replies with what read returns off the loop, also after the Node has failed.

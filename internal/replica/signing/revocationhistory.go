@@ -9,10 +9,10 @@ import (
 )
 
 // A revocationHistory keeps the lists of the last two publications, and earlier ones within these bounds.
-const maxHistoryLists, maxHistoryBytes = 1024, 16 << 20
+const maxHistoryLists, maxHistoryBytes = 1024, 32 << 20
 
 // A revocationHistory holds the TBSCertList of each recently executed CRL. A list can so be signed
-// after the next has replaced it, and be the base of a patch. It is safe for concurrent use.
+// after the next has replaced it. It is safe for concurrent use.
 type revocationHistory struct {
 	mutex sync.Mutex
 	// lists is in ascending order of indexes.
@@ -21,9 +21,10 @@ type revocationHistory struct {
 }
 
 type executedList struct {
-	index int64
-	hash  schema.Hash
-	tbs   []byte
+	publicationIndex int64
+	state.PublishedList
+	// byteCount is the memory that it does not share with earlier lists.
+	byteCount int
 }
 
 // addLists adds the CRLs of view, if they are newer than all others.
@@ -31,27 +32,28 @@ func (h *revocationHistory) addLists(view *state.View) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	publication := view.Publication()
-	if publication == nil || len(h.lists) > 0 && h.lists[len(h.lists)-1].index >= publication.Index {
+	if publication == nil || len(h.lists) > 0 && h.lists[len(h.lists)-1].publicationIndex >= publication.Index {
 		return
 	}
 	for _, list := range publication.Lists {
-		h.lists = append(h.lists, executedList{publication.Index, list.Entry.TBSHash, list.TBS})
-		h.byteCount += len(list.TBS)
+		h.lists = append(h.lists, executedList{publication.Index, list, publication.NewByteCount})
+		h.byteCount += publication.NewByteCount
 	}
 	for len(h.lists) > maxHistoryLists || len(h.lists) > len(publication.Lists)+schema.MaxSigningRoots && h.byteCount > maxHistoryBytes {
-		h.byteCount -= len(h.lists[0].tbs)
+		h.byteCount -= h.lists[0].byteCount
 		h.lists = slices.Delete(h.lists, 0, 1)
 	}
 }
 
-// findTBS returns the TBSCertList with hash, or nil.
+// findTBS returns a copy of the TBSCertList with hash, or nil.
 func (h *revocationHistory) findTBS(hash schema.Hash) []byte {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, list := range slices.Backward(h.lists) {
-		if list.hash == hash {
-			return list.tbs
-		}
+	position := slices.IndexFunc(h.lists, func(list executedList) bool { return list.Entry.TBSHash == hash })
+	if position < 0 {
+		h.mutex.Unlock()
+		return nil
 	}
-	return nil
+	list := h.lists[position]
+	h.mutex.Unlock()
+	return list.JoinTBS()
 }

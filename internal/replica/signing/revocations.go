@@ -1,7 +1,6 @@
 package signing
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -9,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/publication"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -17,7 +17,9 @@ import (
 const (
 	// revocationWaitTimeout bounds a call's wait for a CRL that is executed and not yet signed.
 	revocationWaitTimeout = 2 * time.Second
-	maxRevocationWaiters  = 65536
+	// Each signer hashes the whole list. So after a signature the next waits signingDelayPerByte for each byte, which
+	// is half a second for 150,000 entries, but at most maxSigningDelay.
+	signingDelayPerByte, maxSigningDelay = 150 * time.Nanosecond, time.Second
 )
 
 // RevocationConfig holds the inputs of a RevocationCache.
@@ -40,16 +42,18 @@ type RevocationConfig struct {
 // The RevocationCache has the CRLs of each committed publication signed, one publication at a time, and serves the latest.
 type RevocationCache struct {
 	RevocationConfig
-	pacer replyPacer
-	// latest is nil until a publication is signed.
-	latest    *signedPublication
+	// latest and served are the stored and the served form of one publication, and nil until one is signed.
+	latest *ledger.SignedPublication
+	served *publication.Signed
+	// isSigning lasts until the next publication may be signed.
 	isSigning bool
 	// isRestored is set while latest is from an earlier run.
 	isRestored bool
 	// startIndex is that of the committed publication when the replica had first caught up, which sets hasCaughtUp.
 	startIndex  int64
 	hasCaughtUp bool
-	waiters     []revocationWaiter
+	waiters     publication.Waiters
+	version3    version3Patches
 }
 
 // Init must precede all other calls. stored is the result of GetLatest in an earlier run, or nil.
@@ -58,21 +62,29 @@ func (r *RevocationCache) Init(config RevocationConfig, stored *ledger.SignedPub
 	if stored == nil {
 		return
 	}
-	restored, err := assemblePublication(r.Ledger, stored)
+	restored, err := assemblePublication(r.Ledger, nil, stored)
 	if err != nil {
 		r.Logger.Warn("ignoring the stored revocation list", "index", stored.Index, "error", err)
 		return
 	}
-	r.latest, r.isRestored = restored, true
+	r.latest, r.served, r.isRestored = stored, restored, true
+}
+
+// assemblePublication runs off the loop. Previous may be nil.
+func assemblePublication(log *ledger.Ledger, previous *publication.Signed, signed *ledger.SignedPublication) (*publication.Signed, error) {
+	receipt, err := log.ReadReceipt(signed.Index, &signed.Head)
+	if err != nil {
+		return nil, err
+	}
+	var lists [][]byte
+	for i, list := range signed.Lists {
+		lists = append(lists, pki.Assemble(list.JoinTBS(), signed.Signatures[i]))
+	}
+	return publication.New(previous, receipt, lists, signed.Bundle), nil
 }
 
 // GetLatest returns the served publication, which is immutable, or nil.
-func (r *RevocationCache) GetLatest() *ledger.SignedPublication {
-	if r.latest == nil {
-		return nil
-	}
-	return r.latest.SignedPublication
-}
+func (r *RevocationCache) GetLatest() *ledger.SignedPublication { return r.latest }
 
 // GetExpiry returns the end of the validity of the served CRL, or zero.
 func (r *RevocationCache) GetExpiry() schema.Timestamp {
@@ -90,7 +102,7 @@ func (r *RevocationCache) FindList(name string) []byte {
 	}
 	for i := 0; r.latest != nil && i < len(r.latest.Lists); i++ {
 		if pki.FormatRevocationListName(r.latest.Lists[i].Entry.Issuer.Root) == name {
-			return r.latest.signedLists[i]
+			return r.served.Lists[i]
 		}
 	}
 	return nil
@@ -99,7 +111,7 @@ func (r *RevocationCache) FindList(name string) []byte {
 // mayHaveMissedPublication reports whether latest may have been replaced while the replica was down.
 func (r *RevocationCache) mayHaveMissedPublication() bool {
 	r.recordStartIndex()
-	return !r.hasCaughtUp || r.getSignedIndex() < r.startIndex
+	return !r.hasCaughtUp || r.served.GetIndex() < r.startIndex
 }
 
 func (r *RevocationCache) recordStartIndex() {
@@ -107,38 +119,21 @@ func (r *RevocationCache) recordStartIndex() {
 		return
 	}
 	r.hasCaughtUp = true
-	if publication := r.Committer.GetView().Publication(); publication != nil {
-		r.startIndex = publication.Index
+	if committed := r.Committer.GetView().Publication(); committed != nil {
+		r.startIndex = committed.Index
 	}
-}
-
-type revocationWaiter struct {
-	protocol.RevocationListQuery
-	// isForFirstRoot is set if the query was empty.
-	isForFirstRoot bool
-	account        string
-	deadline       time.Duration
-	reply          func(protocol.Message)
-}
-
-// getSignedIndex returns the index of latest, or 0.
-func (r *RevocationCache) getSignedIndex() int64 {
-	if r.latest == nil {
-		return 0
-	}
-	return r.latest.Index
 }
 
 // canAnswerWaiter delays a restored CRL that may be outdated until the waiter's deadline. With a quorum the
 // caller has a newer one by then, from this replica or from another.
-func (r *RevocationCache) canAnswerWaiter(waiter *revocationWaiter) bool {
-	isDelayed := r.isRestored && r.mayHaveMissedPublication() && r.Scheduler.Now() < waiter.deadline
-	return r.getSignedIndex() >= waiter.MinIndex && !isDelayed
+func (r *RevocationCache) canAnswerWaiter(waiter *publication.Waiter) bool {
+	isDelayed := r.isRestored && r.mayHaveMissedPublication() && r.Scheduler.Now() < waiter.Deadline
+	return r.served.GetIndex() >= waiter.MinIndex && !isDelayed
 }
 
 // ServeQuery either returns a refusal or arranges for reply to be called.
-func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
-	executed, isForFirstRoot := r.Executor.GetView().Publication(), query == protocol.RevocationListQuery{}
+func (r *RevocationCache) ServeQuery(query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
+	executed := r.Executor.GetView().Publication()
 	switch {
 	case !r.IsResumed():
 		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s waits for the first head after an admin recovery", r.Name)
@@ -151,13 +146,16 @@ func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationLi
 	case query.MinIndex == 0:
 		query.MinIndex = executed.Index
 	}
-	waiter := revocationWaiter{query, isForFirstRoot, account, r.Scheduler.Now() + revocationWaitTimeout, reply}
-	switch {
-	case r.canAnswerWaiter(&waiter):
-		r.sendLatest(waiter)
-	case len(r.waiters) >= maxRevocationWaiters:
-		return protocol.RefuseFor(time.Second, schema.Overloaded, "%d calls wait for the revocation list", len(r.waiters))
-	default:
+	waiter := publication.Waiter{RevocationListQuery: query, Deadline: r.Scheduler.Now() + revocationWaitTimeout, Reply: func(latest *publication.Signed) {
+		if latest == nil {
+			reply(RefuseLogged(query.MinIndex, issuer.ErrTimeout))
+		} else {
+			reply(latest.BuildReply(query))
+		}
+	}}
+	if r.canAnswerWaiter(&waiter) {
+		waiter.Reply(r.served)
+	} else {
 		r.waiters = append(r.waiters, waiter)
 		r.SignCommitted()
 	}
@@ -167,72 +165,49 @@ func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationLi
 // Refresh repeats a failed signature, and ends the calls that have waited too long.
 func (r *RevocationCache) Refresh() {
 	r.SignCommitted()
-	r.answerWaiters()
+	r.waiters.Answer(r.Scheduler.Now(), r.served, r.canAnswerWaiter)
 }
 
 // SignCommitted has a new CRL signed before a client asks, so that it can be read without a quorum.
 func (r *RevocationCache) SignCommitted() {
 	r.recordStartIndex()
-	publication, head := r.Committer.GetView().Publication(), r.Committer.GetHead()
-	if r.isSigning || publication == nil || publication.Index <= r.getSignedIndex() || !r.HasQuorum() || !r.IsResumed() {
+	committed := r.Committer.GetView().Publication()
+	if r.isSigning || committed == nil || committed.Index <= r.served.GetIndex() || !r.HasQuorum() || !r.IsResumed() {
 		return
 	}
 	r.isSigning = true
-	r.signNextList(publication, head, nil)
+	r.signNextList(&ledger.SignedPublication{Publication: *committed, Head: *r.Committer.GetHead()})
 }
 
-// signNextList signs the CRLs that follow those of signatures in turn, since a session admits one long message.
-func (r *RevocationCache) signNextList(publication *state.Publication, head *schema.Head, signatures []schema.Signature) {
-	if len(signatures) == len(publication.Lists) {
-		parts := &ledger.SignedPublication{Publication: *publication, Head: *head, Signatures: signatures}
-		var signed *signedPublication
+// signNextList signs the CRLs that lack a signature in turn, since a session admits one long message.
+func (r *RevocationCache) signNextList(signed *ledger.SignedPublication) {
+	if len(signed.Signatures) == len(signed.Lists) {
+		served := r.served
 		var err error
-		r.Scheduler.Go(sched.Urgent, func() { signed, err = assemblePublication(r.Ledger, parts) }, func() { r.finishSigning(signed, err) })
+		r.Scheduler.Go(sched.Urgent, func() { served, err = assemblePublication(r.Ledger, served, signed) }, func() { r.finishSigning(signed, served, err) })
 		return
 	}
-	target := issuer.Target{Kind: issuer.Certificate, Index: publication.Lists[len(signatures)].Index}
+	target := issuer.Target{Kind: issuer.Certificate, Index: signed.Lists[len(signed.Signatures)].Index}
 	r.Signer.Sign([]issuer.Target{target}, issuer.BulkLane, Timeout, func(_ issuer.Target, signature schema.Signature, err error) {
 		if err != nil {
-			r.finishSigning(nil, err)
+			r.finishSigning(nil, nil, err)
 			return
 		}
-		r.signNextList(publication, head, append(signatures, signature))
+		signed.Signatures = append(signed.Signatures, signature)
+		r.signNextList(signed)
 	})
 }
 
-func (r *RevocationCache) finishSigning(signed *signedPublication, err error) {
-	r.isSigning = false
+func (r *RevocationCache) finishSigning(signed *ledger.SignedPublication, served *publication.Signed, err error) {
 	if err != nil {
+		r.isSigning = false
 		r.Logger.Warn("cannot sign the revocation list", "error", err)
 		return
 	}
-	r.latest, r.isRestored = signed, false
+	r.latest, r.served, r.isRestored = signed, served, false
 	r.Refresh()
-}
-
-func (r *RevocationCache) answerWaiters() {
-	waiters := r.waiters
-	r.waiters = nil
-	waiters = slices.DeleteFunc(waiters, func(waiter revocationWaiter) bool {
-		switch {
-		case r.canAnswerWaiter(&waiter):
-			r.sendLatest(waiter)
-		case r.Scheduler.Now() >= waiter.deadline:
-			waiter.reply(RefuseLogged(waiter.MinIndex, issuer.ErrTimeout))
-		default:
-			return false
-		}
-		return true
+	r.Scheduler.After(min(signingDelayPerByte*time.Duration(len(served.Lists)*len(served.Lists[0])), maxSigningDelay), func() {
+		r.isSigning = false
+		r.SignCommitted()
 	})
-	r.waiters = append(r.waiters, waiters...)
-}
-
-func (r *RevocationCache) sendLatest(waiter revocationWaiter) {
-	message, refusal := r.latest.buildReply(&waiter, &r.Signer.history)
-	if refusal == nil {
-		refusal = r.pacer.scheduleReply(r.Scheduler, waiter.account, len(message.Signed)+len(message.Publication.Bundle), func() { waiter.reply(message) })
-	}
-	if refusal != nil {
-		waiter.reply(&protocol.Refused{Refusal: *refusal})
-	}
 }

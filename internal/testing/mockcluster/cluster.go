@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
@@ -48,8 +49,8 @@ type Cluster struct {
 	sequences      map[schema.InstanceName]uint64
 	datacenters    map[schema.PublicKey]string
 	revocationList logged
-	// revocationListTBS holds the TBSCertList of every CRL by its hash.
-	revocationListTBS  map[schema.Hash][]byte
+	// revocationLists holds every CRL by its number.
+	revocationLists    map[int64]crl.Parts
 	omitsAnnouncements bool
 }
 
@@ -87,7 +88,7 @@ func Start(t testing.TB, certificateLifetime time.Duration) *Cluster {
 	c := &Cluster{
 		t: t, loop: sched.NewLoop(), replicas: make(map[schema.MemberID]*replica), committed: make(map[schema.Hash]logged),
 		sequences: make(map[schema.InstanceName]uint64), datacenters: make(map[schema.PublicKey]string),
-		revocationListTBS: make(map[schema.Hash][]byte),
+		revocationLists: map[int64]crl.Parts{},
 	}
 	var listeners []net.Listener
 	c.log = verifytest.NewLog(MemberCount, func(genesis *schema.Genesis) {

@@ -1,13 +1,12 @@
 package mockcluster
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -59,11 +58,7 @@ func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message 
 	case *protocol.GetConsistency:
 		reply(&protocol.ConsistencyReply{Proof: c.log.ProveConsistency(call.OldSize, call.NewSize)})
 	case *protocol.GetRevocationList:
-		list := c.revocationList
-		if call.Query.BaseHash != (schema.Hash{}) {
-			list.signed = pki.DiffRevocationLists(c.revocationListTBS[call.Query.BaseHash], list.signed)
-		}
-		reply(c.newCommitted(list))
+		reply(c.buildListReply(call.Query))
 	case *protocol.Sync:
 		session.HandleSync(call.Payload, func(payload []byte, refusal *schema.Refusal) {
 			if refusal != nil {
@@ -157,8 +152,7 @@ func (c *Cluster) AddLargeService(endpoints []schema.Endpoint, sections ...namet
 
 func (c *Cluster) appendRevocationList(indexes ...int64) {
 	c.revocationList.index, c.revocationList.signed = c.log.AppendRevocationList(slices.Sorted(slices.Values(indexes))...)
-	tbs, _, _ := pki.Split(c.revocationList.signed)
-	c.revocationListTBS[sha256.Sum256(tbs)] = tbs
+	c.revocationLists[c.revocationList.index], _ = crl.Split(c.revocationList.signed)
 	if !c.omitsAnnouncements {
 		editor, endpoint := c.nameTrie.Edit(), nametrie.MakeRevocationListEndpoint(c.revocationList.index)
 		editor.Set(nametrie.Key(endpoint.InstanceName), wire.Marshal(endpoint))
@@ -182,4 +176,14 @@ func (c *Cluster) commit() {
 	for _, r := range c.replicas {
 		r.names.SetHead(head, c.nameTrie)
 	}
+}
+
+// buildListReply has a patch if the caller holds an earlier CRL of the cluster.
+func (c *Cluster) buildListReply(query protocol.RevocationListQuery) protocol.Message {
+	list := c.revocationList
+	if base, isKnown := c.revocationLists[query.BaseIndex]; isKnown {
+		target := c.revocationLists[list.index]
+		list.signed = crl.EncodePatch(target, crl.Compare(base.Entries, target.Entries))
+	}
+	return c.newCommitted(list)
 }

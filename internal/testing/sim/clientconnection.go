@@ -50,6 +50,7 @@ func (p *process) openSession(clientKey schema.PublicKey, send func([]byte)) ser
 	session := p.inbox.NewSession(clientKey, replies.Send)
 	return serverSession{schema.PublicKeyOf(p.directory.SigningKey), func(frame protocol.Frame) {
 		for _, call := range replies.UnpackCalls(frame) {
+			p.replica.cluster.observeClientCall(clientKey, call.Message)
 			session.Handle(call)
 		}
 	}, session.Close}
@@ -202,4 +203,10 @@ func (c *clientConnection) decodeFrame(encoded []byte) *protocol.Frame {
 	decoded := new(protocol.Frame)
 	c.client.cluster.require(wire.Unmarshal(encoded, decoded))
 	return decoded
+}
+
+func (c *Cluster) observeClientCall(key schema.PublicKey, call protocol.Message) {
+	if c.OnClientCall != nil {
+		c.OnClientCall(key, call)
+	}
 }

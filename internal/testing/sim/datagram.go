@@ -42,7 +42,9 @@ func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte 
 				acks = reply.Acks
 			}
 		})
-		session.Handle(protocol.Frame{CallID: 1, Message: &protocol.HeartbeatColumn{Rows: rows}})
+		call := &protocol.HeartbeatColumn{Rows: rows}
+		p.replica.cluster.observeClientCall(key, call)
+		session.Handle(protocol.Frame{CallID: 1, Message: call})
 		session.Close()
 		return acks
 	})

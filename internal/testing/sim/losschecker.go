@@ -28,7 +28,7 @@ func (k *checker) checkLosses(view *state.View) {
 func listRevokedSerials(view *state.View) (map[int64]bool, error) {
 	isRevoked, listCounts, lists := map[int64]bool{}, map[int64]int{}, view.Publication().Lists
 	for _, published := range lists {
-		list, err := x509.ParseRevocationList(pki.Assemble(published.TBS, schema.Signature{}))
+		list, err := x509.ParseRevocationList(pki.Assemble(published.JoinTBS(), schema.Signature{}))
 		if err != nil {
 			return nil, err
 		}

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"math/big"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -18,13 +21,13 @@ import (
 func fetchRevocationList(t *testing.T, w *Workload, replica *Replica, base *x509.RevocationList) (*x509.RevocationList, int) {
 	t.Helper()
 	var reply *protocol.Committed
-	query := protocol.RevocationListQuery{BaseHash: sha256.Sum256(base.RawTBSRevocationList)}
+	query := protocol.RevocationListQuery{BaseIndex: cmp.Or(base.Number, new(big.Int)).Int64()}
 	w.Call(replica, &protocol.GetRevocationList{Query: query}, func(message protocol.Message, err error) {
 		require(t, err)
 		reply = message.(*protocol.Committed)
 	})
 	require(t, w.cluster.RunUntil(time.Second, "the CRL is served", func() bool { return reply != nil }))
-	der, err := pki.PatchRevocationList(base.RawTBSRevocationList, reply.Signed)
+	der, err := crl.ApplyPatch(base.Raw, reply.Signed)
 	require(t, err)
 	list, err := w.chain.VerifyRevocationList(der, &reply.Receipt)
 	require(t, err)
@@ -66,6 +69,27 @@ func TestRevocationListIsServedWhileEveryBatchReplacesIt(t *testing.T) {
 	}
 	if _, length := fetchRevocationList(t, workload, cluster.Replicas[1], list); length > len(list.Raw)/10 {
 		t.Errorf("patch to the same CRL of %d bytes has %d", len(list.Raw), length)
+	}
+}
+
+func TestProgramOfStateVersion3GetsAPatchToTheListThatItNamesByHash(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 3)
+	var base []byte
+	for number := range 20 {
+		issue := workload.buildIssue("web", number)
+		require(t, workload.Commit(issue, workload.Key))
+		require(t, workload.Administer(&schema.RevokeInstance{Name: issue.Name}))
+		require(t, cluster.RunFor(time.Second))
+		var reply *protocol.Committed
+		session := cluster.Replicas[0].Node.NewSession(schema.PublicKey{1}, func(frame protocol.Frame) { reply = frame.Message.(*protocol.Committed) })
+		session.Handle(protocol.Frame{CallID: 1, Message: &protocol.GetRevocationListV3{MinIndex: 1, BaseHash: sha256.Sum256(base)}})
+		der, err := pki.PatchRevocationList(base, reply.Signed)
+		require(t, err)
+		list, err := workload.chain.VerifyRevocationList(der, &reply.Receipt)
+		require(t, err)
+		if base = list.RawTBSRevocationList; len(list.RevokedCertificateEntries) != number+1 || len(reply.Signed) > 350 {
+			t.Fatalf("a patch of %d bytes yields %d entries, expected at most 350 and %d", len(reply.Signed), len(list.RevokedCertificateEntries), number+1)
+		}
 	}
 }
 

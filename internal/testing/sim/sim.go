@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/schema"
 )
@@ -33,6 +34,8 @@ type Options struct {
 
 // A Cluster is the genesis members, any that join later, and their clients.
 type Cluster struct {
+	// OnClientCall, unless nil, gets each call and each datagram that a replica receives from the client with key.
+	OnClientCall func(key schema.PublicKey, call protocol.Message)
 	// DropsDatagrams makes the network lose all UDP traffic.
 	DropsDatagrams bool
 	// HasBadlySignedRequests clears liar.Plan.HasMalformedRequests in later calls of Lie.

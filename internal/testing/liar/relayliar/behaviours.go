@@ -50,6 +50,11 @@ var behaviours = map[string]*behaviour{
 	"forge-refusals":  {summary: "serve each call, and answer with a forged or recorded permanent refusal", onReply: (*Liar).forgeRefusal},
 	"claim-overload":  {summary: "refuse each call as overloaded, for an hour", onCall: (*Liar).claimOverload},
 
+	"withhold-rows":        {summary: "deliver each heartbeat to one member fewer than a quorum", onCall: (*Liar).withholdRows},
+	"freeze-revocations":   {summary: "keep serving an old CRL", onCall: (*Liar).freezeRevocations},
+	"withhold-revocations": {summary: "claim to wait for each CRL, and send none", onCall: (*Liar).withholdRevocations},
+	"corrupt-patches":      {summary: "alter each patch to a CRL", onReply: corruptPatch},
+
 	"flood-hosts":    {summary: "send each reply 32 times", onReply: repeatReply},
 	"flood-replicas": {summary: "send each replica 2,000 recorded requests, altered requests and queries a second, for invented hosts", onTick: (*Liar).floodReplicas},
 }

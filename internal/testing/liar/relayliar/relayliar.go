@@ -68,6 +68,8 @@ type Liar struct {
 	calls   []call
 	replies map[string][]protocol.Message
 	flood   flood
+	// frozenList is nil until freeze-revocations has chosen one.
+	frozenList *protocol.Committed
 }
 
 // New returns an honest Liar for the relay of h. Dialer may be nil.
