@@ -47,6 +47,9 @@ func (c *checker) checkAnswer(service int, answer names.Answer, minSize int64) (
 			lostCount++
 		}
 	}
+	if lostCount == len(answer.Endpoints) && answer.Complete { // A service keeps its endpoints if it would have no others.
+		lostCount = 0
+	}
 	if !answer.Complete {
 		return lostCount, nil
 	}
