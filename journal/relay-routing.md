@@ -22,6 +22,11 @@ entry replica fail. At a light load it therefore keeps a cancelled request for 2
 
 A relay first counted all its requests as load. One host with a backlog then took the second path from every other host, so it counts at most 16 of each.
 
+## A host earns its share of the window
+
+With only the rule that a host may use as much of the window as is free, ten hosts that sent garbage held 2,300 of 2,560 slots, and so the 512 of each near replica. In the simulator a quiet
+host's slowest request then took 392 ms instead of 165. A host now starts with 32 slots, gains one for each commit and loses half at a rejection: under 250 ms.
+
 ## The relay is a dense host
 
 It submits with the calling policy of a host, and verifies each reply. A policy of its own was sketched (latency scores, a hedge budget, abandonment), and turned out to be

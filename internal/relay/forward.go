@@ -147,6 +147,9 @@ func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
 	peers.Call(f.host.Peers, r.scope, peers.Options{IsRedundant: true}, &r.message, func(reply *protocol.Committed) (*protocol.Committed, error) {
 		return reply, submit.VerifyForwarded(store, sentEpoch, r.message.Request, reply)
 	}, func(reply *protocol.Committed, err error) {
+		if r.scope.Err() == nil {
+			r.job.recordOutcome(err == nil)
+		}
 		switch rejection := f.host.Peers.GetRejection(err); {
 		case err == nil:
 			if store.ObserveHead(&reply.Receipt.Head); !r.isCancelled {

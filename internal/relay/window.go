@@ -9,6 +9,10 @@ import (
 // maxJobsPerTurn jobs of one account start together, so that requests which share a signature reach a replica together.
 const maxJobsPerTurn = 16
 
+// An account may run initialAccountLimit jobs, and one more for each that has succeeded. So requests that the replicas
+// refuse, and therefore serve slowly, cannot fill the relay's share of the nearest replica.
+const initialAccountLimit = 2 * maxJobsPerTurn
+
 // A fairWindow bounds the jobs that run at one time. Accounts take turns, and one may run as many jobs as the window
 // has free, so a host whose jobs never end leaves room for the others. The caller bounds the queued jobs.
 type fairWindow[T any] struct {
@@ -27,9 +31,9 @@ type fairWindow[T any] struct {
 }
 
 type windowAccount struct {
-	name         string
-	queued       list.List
-	runningCount int
+	name                string
+	queued              list.List
+	runningCount, limit int
 	// load is its part of sharedLoad.
 	load int
 	// turn is nil unless the account is in turns.
@@ -61,7 +65,7 @@ func (w *fairWindow[T]) getLoad(accountName string) int {
 func (w *fairWindow[T]) addJob(accountName string, value T) *job[T] {
 	account := w.accounts[accountName]
 	if account == nil {
-		account = &windowAccount{name: accountName}
+		account = &windowAccount{name: accountName, limit: initialAccountLimit}
 		w.accounts[accountName] = account
 	}
 	added := &job[T]{value: value, account: account}
@@ -69,6 +73,15 @@ func (w *fairWindow[T]) addJob(accountName string, value T) *job[T] {
 	w.queuedCount++
 	w.updateAccount(account)
 	return added
+}
+
+// recordOutcome precedes the removal of a running job.
+func (j *job[T]) recordOutcome(hasSucceeded bool) {
+	if hasSucceeded {
+		j.account.limit++
+	} else {
+		j.account.limit = max(j.account.limit/2, initialAccountLimit)
+	}
 }
 
 // removeJob ends a queued or running job. Later calls have no effect.
@@ -110,7 +123,9 @@ func (w *fairWindow[T]) fillWindow() {
 	for w.turns.Len() > 0 && w.runningCount < w.capacity {
 		account := w.turns.Remove(w.turns.Front()).(*windowAccount)
 		account.turn = nil
-		mayStart := func() bool { return account.queued.Len() > 0 && account.runningCount < w.capacity-w.runningCount }
+		mayStart := func() bool {
+			return account.queued.Len() > 0 && account.runningCount < min(account.limit, w.capacity-w.runningCount)
+		}
 		for count := 0; count < maxJobsPerTurn && mayStart(); count++ {
 			next := account.queued.Remove(account.queued.Front()).(*job[T])
 			next.element, started = nil, append(started, next)

@@ -9,12 +9,20 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 )
 
-func TestOneAccountLeavesHalfOfTheWindow(t *testing.T) {
+func TestOneAccountEarnsAtMostHalfOfTheWindow(t *testing.T) {
 	clock, countByAccount := new(sched.Virtual), map[string]int{}
 	window := newFairWindow(clock, 100, func(started *job[string]) { countByAccount[started.value]++ })
-	for range 1000 {
+	first := window.addJob("flooding", "flooding")
+	for range 999 {
 		window.addJob("flooding", "flooding")
 	}
+	if clock.RunFor(0); countByAccount["flooding"] != initialAccountLimit {
+		t.Errorf("%d jobs have started, expected %d", countByAccount["flooding"], initialAccountLimit)
+	}
+	for range 100 {
+		first.recordOutcome(true)
+	}
+	window.updateAccount(first.account)
 	clock.RunFor(0)
 	window.addJob("quiet", "quiet")
 	clock.RunFor(0)

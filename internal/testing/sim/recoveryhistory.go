@@ -48,9 +48,12 @@ type recoveryRun struct {
 //  3. The outage, abandoned recoveries, and an operator who signs recoveries until one completes.
 //  4. The dropped requests, heads, links and plans are sent again, and the abandoned members return.
 //  5. Nothing of the dropped branch may be in force.
-func RunRecovery(seed uint64, log io.Writer) (err error) {
+func RunRecovery(seed uint64, log io.Writer) error { return RunRecoveryWithRelays(seed, 0, log) }
+
+// RunRecoveryWithRelays is RunRecovery for hosts with relayCount correct relays.
+func RunRecoveryWithRelays(seed uint64, relayCount int, log io.Writer) (err error) {
 	defer convertPanic(seed, &err)
-	r, err := bootRecoveryRun(New(Options{Seed: seed, Log: log}))
+	r, err := bootRecoveryRun(New(Options{Seed: seed, Log: log}), relayCount)
 	if err != nil {
 		return err
 	}
@@ -60,9 +63,9 @@ func RunRecovery(seed uint64, log io.Writer) (err error) {
 	return r.runLoss()
 }
 
-func bootRecoveryRun(cluster *Cluster) (*recoveryRun, error) {
-	r := &recoveryRun{randomRun: &randomRun{Cluster: cluster}}
-	if r.drawChance(8) {
+func bootRecoveryRun(cluster *Cluster, relayCount int) (*recoveryRun, error) {
+	r := &recoveryRun{randomRun: &randomRun{Cluster: cluster, relayCount: relayCount}}
+	if r.drawChance(8) && relayCount == 0 { // State version 1 cannot grant relays.
 		r.Genesis.Parameters.StateVersion = uint16(1 + r.Random.IntN(schema.LatestStateVersion-1))
 	}
 	if err := r.runBoot(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -196,7 +197,7 @@ func TestRelayServesAQuietHostDuringAnothersBacklog(t *testing.T) {
 		issue := busy.buildIssue("flood", number)
 		busy.Submit(&schema.Register{Name: issue.Name, Address: issue.Address}, []ed25519.PrivateKey{busy.Key}, func(*Submission) { pendingCount-- })
 	}
-	require(t, cluster.RunUntil(5*time.Second, "the relay has a backlog", func() bool { return cluster.Relays[0].Core.GetStats().Requests.InFlight >= 256 }))
+	require(t, cluster.RunUntil(5*time.Second, "the relay has a backlog", func() bool { return cluster.Relays[0].Core.GetStats().Requests.Queued >= 256 }))
 	quiet.Issue()
 	requireUndisturbed(t, quiet, time.Second)
 	require(t, cluster.RunUntil(time.Minute, "the backlog has ended", func() bool { return pendingCount == 0 }))
@@ -211,6 +212,43 @@ func TestRandomHistoriesWithRelays(t *testing.T) {
 		t.Run(fmt.Sprint(seed+*seedFlag), func(t *testing.T) {
 			t.Parallel()
 			require(t, RunRandomWithRelays(seed+*seedFlag, 3, nil))
+			require(t, RunRecoveryWithRelays(seed+*seedFlag, 2, nil))
+		})
+	}
+}
+
+// floodRelay keeps count requests pending at a relay, past the host's logic.
+func (c *Client) floodRelay(to *Relay, count int, build func(number int) []byte) {
+	connection, number := c.Peers.NewRelay(to.Address).Connect(), 0
+	var sendRequest func(protocol.Message, error)
+	sendRequest = func(protocol.Message, error) {
+		number++
+		request := &protocol.RelayedSubmit{Request: build(number)}
+		c.Lifetime.After(time.Millisecond, func() { connection.Call(c.Lifetime, request, sendRequest) })
+	}
+	for range count {
+		sendRequest(nil, nil)
+	}
+}
+
+func TestHostileHostsDelayNoOtherHostOfTheirRelays(t *testing.T) {
+	for name, isEnrolled := range map[string]bool{"enrolled": true, "unenrolled": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, quiet := bootWithRelays(t, 0, 0)
+			quiet.Interval = 100 * time.Millisecond
+			for range 10 {
+				hostile := cluster.NewClientIn("dc0")
+				if isEnrolled {
+					workload, err := cluster.StartWorkloadIn(0, 0)
+					require(t, err)
+					hostile = workload.Client
+				}
+				for _, r := range cluster.Relays {
+					hostile.floodRelay(r, 600, func(number int) []byte { return fmt.Append(nil, r.Name, hostile.Key, number) })
+				}
+			}
+			require(t, cluster.RunFor(4*time.Second))
+			requireUndisturbed(t, quiet, 250*time.Millisecond)
 		})
 	}
 }

@@ -24,11 +24,11 @@ func main() {
 	failFast := flag.Bool("failfast", false, "start no seed after a failure")
 	verbose := flag.Bool("log", false, "print the faults, the replicas' logs and each failure in full")
 	isRecovery := flag.Bool("recovery", false, "run histories of data loss and admin recovery")
-	relayCount := flag.Int("relays", 0, "`number` of relays, any of which may fail or lie; not with -recovery")
+	relayCount := flag.Int("relays", 0, "`number` of relays; without -recovery, any of them may fail or lie")
 	flag.Parse()
-	runHistory := func(seed uint64, log io.Writer) error { return sim.RunRandomWithRelays(seed, *relayCount, log) }
+	runHistory := sim.RunRandomWithRelays
 	if *isRecovery {
-		runHistory = sim.RunRecovery
+		runHistory = sim.RunRecoveryWithRelays
 	}
 	debug.SetGCPercent(400)
 
@@ -46,7 +46,7 @@ func main() {
 				if offset >= *count || *failFast && failureCount.Load() > 0 {
 					return
 				}
-				if err := runHistory(*first+offset, log); err != nil {
+				if err := runHistory(*first+offset, *relayCount, log); err != nil {
 					failureCount.Add(1)
 					message := err.Error()
 					if !*verbose {
