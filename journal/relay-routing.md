@@ -58,7 +58,8 @@ A relay that says "the replicas are busy" may be lying, and the host cannot tell
 2. *Verified heads as evidence.* A log that grows by 1,000 entries a second cannot be faked. Without that evidence the wait is 5 to 10 s for each known relay, since a fleet with
    few relays is too small to overload the replicas. Wrong guess: dividing the growth by the whole wait. A relay's head is up to a second old, and 1,730 entries in 1.4 s of log age failed the test.
 3. *Only a command's deadline shortens the wait.* On a starved machine the evidence itself arrived late, and background calls with timeouts of a few seconds made 16,045 dials of replicas from 5,000 hosts.
-   Those calls are retried anyway, so their waits add up instead.
+   Those calls are retried anyway, so their waits add up instead. They add up for each type of call: with one record for all reads, a relay that served
+   heartbeats and withheld the CRL kept its hosts from the replicas for over a minute.
 
 ## Relays fail together
 
@@ -70,7 +71,7 @@ The policy for replicas assumes that at most f fail. Reusing it for relays saved
 | A relay was demoted for 30 s for a read that took 120 ms | The hedge delay followed the local round trip, and the relay was waiting for a remote replica | At least 500 ms |
 | A resolver dialled replicas 201 times in an outage of three minutes | Each sync fell back | Once the replicas have confirmed the outage, every 5 to 30 s: under 60 dials |
 | Three relay dials per host at a start, not two | Queued handshakes and refusals looked like failures | Four times the timeout during a handshake; a refusal justifies no dial for 15 s |
-| The requests of a busy host went to the replicas | Those behind its window had no answer, which looked like silence | A queued call counts as accepted |
+| The requests of a busy host went to the replicas | Those behind its window had no answer, which looked like silence | Any frame from a relay ends its silence. A rule for each call missed those sent just before the timer, and a liar can acknowledge anyway. |
 
 After a long outage every relay's lease has lapsed, so the log lists none for a few seconds. A host therefore keeps a connected relay that has left the list, for two minutes.
 If all relays of a datacenter are marked down, the service keeps their endpoints, as any service does. Hosts then probe one every 30 to 45 s, which also brings them back.

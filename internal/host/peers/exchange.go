@@ -25,8 +25,6 @@ type exchange struct {
 
 	// wasSent is set once the message may have left the process.
 	wasSent bool
-	// isAccepted is set once the peer has claimed to work on the call.
-	isAccepted bool
 	// isPreparingReply is set while a reply waits for the epochs that it needs.
 	isPreparingReply bool
 	// Either reply or err is set with hasEnded. The err of a Refused is its *schema.Refusal.
@@ -119,7 +117,7 @@ func (c *Connection) sendRequests(frame protocol.Frame) {
 
 func (e *exchange) handleReply(message protocol.Message) {
 	if _, isAccepted := message.(*protocol.Accepted); isAccepted {
-		if e.isAccepted = true; e.attempt != nil {
+		if e.attempt != nil {
 			e.attempt.Acknowledge()
 		}
 		return

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -49,13 +50,14 @@ const (
 
 // relayHealth is what a host's calls have shown about all its relays together.
 type relayHealth struct {
-	// A relay can serve reads and drop requests, so each has its record.
-	requests, reads relayRecord
+	// A relay can serve one type of call and withhold another, so each has its record.
+	records []*relayRecord
 	// headFetch gets a head from the preferred relay.
 	headFetch env.SharedOperation
 }
 
 type relayRecord struct {
+	callType reflect.Type
 	// stalledSince is the start of the first call that the relays have delayed or failed since their last result, if isStalled.
 	// So calls with short deadlines add up to one stall.
 	stalledSince, lastStallAt time.Duration
@@ -65,7 +67,16 @@ type relayRecord struct {
 }
 
 func (h *relayHealth) isBypassed(now time.Duration) bool {
-	return now < max(h.requests.bypassEnd, h.reads.bypassEnd)
+	return slices.ContainsFunc(h.records, func(r *relayRecord) bool { return now < r.bypassEnd })
+}
+
+func (h *relayHealth) getRecord(message protocol.Message) *relayRecord {
+	callType := reflect.TypeOf(message)
+	if index := slices.IndexFunc(h.records, func(r *relayRecord) bool { return r.callType == callType }); index >= 0 {
+		return h.records[index]
+	}
+	h.records = append(h.records, &relayRecord{callType: callType})
+	return h.records[len(h.records)-1]
 }
 
 // markStalled takes the start of a call that the relays have not served in time. It forgets a stall that no call has seen for long.
@@ -82,9 +93,8 @@ type relayedCall struct {
 	record *relayRecord
 	// submit replaces a protocol.Submit, and is otherwise nil.
 	submit *protocol.RelayedSubmit
-	// failed holds the relays that have failed the call other than by a claim of load. hasClaim is set by such a claim.
-	failed   []*Peer
-	hasClaim bool
+	// failed holds the relays that have failed the call other than by a claim of load.
+	failed []*Peer
 	// startHead is the host's head at the start of the call, or nil.
 	startHead *schema.Head
 	// awaitsHandshake is set while a call that has started without a connection may wait longer for a response.
@@ -95,11 +105,11 @@ type relayedCall struct {
 
 func (c *call) callRelays() {
 	relays, now := &c.set.relays, c.startedAt
-	r := &relayedCall{record: &relays.reads, startHead: c.set.config.Trust.GetHead(), policy: &calling.Call[*Peer]{
+	r := &relayedCall{record: relays.getRecord(c.message), startHead: c.set.config.Trust.GetHead(), policy: &calling.Call[*Peer]{
 		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: cmp.Or(c.options.MinTimeout, minRelayHedgeDelay),
 	}}
 	if request, isSubmit := c.message.(*protocol.Submit); isSubmit {
-		r.record, r.submit = &relays.requests, &protocol.RelayedSubmit{Request: request.Request}
+		r.submit = &protocol.RelayedSubmit{Request: request.Request}
 		for word := range slices.Chunk(r.submit.Nonce[:], 8) {
 			binary.BigEndian.PutUint64(word, c.set.env.Random.Uint64())
 		}
@@ -131,11 +141,10 @@ func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
 	return delay - elapsed
 }
 
-// handleRelayTimeout calls the replicas, unless a relay claims that they are the cause of the delay.
+// handleRelayTimeout calls the replicas if the relays are silent. One that responds at all claims that the replicas cause the delay.
 func (c *call) handleRelayTimeout() {
 	r, now := c.relayed, c.set.env.Now()
-	isQueued := len(c.asked) == 0 && c.set.findConnectedRelay() != nil // It waits behind calls that a relay has accepted.
-	if !r.hasClaim && !isQueued && !slices.ContainsFunc(c.exchanges, func(e *exchange) bool { return e.isAccepted }) {
+	if !slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.connection != nil && p.connection.heardAt > c.startedAt }) {
 		if r.awaitsHandshake && len(c.exchanges) > 0 {
 			r.awaitsHandshake = false
 			c.scope.After(c.limitFallbackDelay(calling.QueueTimeoutFactor*silentFallbackDelay), c.handleRelayTimeout)
@@ -199,7 +208,7 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 	r, now := c.relayed, c.set.env.Now()
 	switch refusal := GetRefusal(err); {
 	case err == nil && peer.isRelay:
-		*r.record = relayRecord{}
+		*r.record = relayRecord{callType: r.record.callType}
 	case err == nil:
 		if r.isBypassing && c.set.findConnectedRelay() != nil { // The replicas are one hop nearer, so this shows no fault.
 			return
@@ -207,9 +216,7 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 		r.record.markStalled(c.startedAt)
 		duration := min(max(2*(now-r.record.stalledSince), minBypassDuration), maxBypassDuration)
 		r.record.bypassEnd = now + backoff.AddJitter(c.set.env.Random, duration)
-	case !peer.isRelay:
-	case refusal != nil && refusal.Code.Temporary():
-		r.hasClaim = true
+	case !peer.isRelay || refusal != nil && refusal.Code.Temporary():
 	case !slices.Contains(r.failed, peer):
 		maxFailures := len(c.set.relays.peers)
 		if peer.getConnectionState() == calling.Connected { // Further relays would exceed the connections of a host.

@@ -56,6 +56,34 @@ func startBillingAgent(cluster *Cluster, key ed25519.PrivateKey) *Agent {
 	return agent
 }
 
+func countRelayDials(cluster *Cluster) (count int) {
+	for _, r := range cluster.Relays {
+		count += r.DialCount
+	}
+	return count
+}
+
+func TestHostEnrolsAndRunsWithTwoRelayConnections(t *testing.T) {
+	cluster, admin := bootWithRelays(t, 0, 0, 0, 0, 1, 2)
+	token := cluster.GenerateKey()
+	require(t, admin.Administer(&schema.CreateToken{TokenKey: schema.PublicKeyOf(token), Group: "fleet", Lifetime: time.Hour, MaxUses: 1}))
+	pinned, earlierDialCount := admin.head.Tree, countRelayDials(cluster)
+	require(t, cluster.RunFor(2*time.Second))
+
+	joining := cluster.NewClientIn("dc0")
+	isChecked := false
+	joining.Reader.CheckPinnedTree(joining.Lifetime, pinned, func(err error) { isChecked = cluster.require(err) })
+	require(t, cluster.RunUntil(time.Second, "the pinned tree is checked", func() bool { return isChecked }))
+	require(t, joining.Commit(&schema.Enroll{Host: "joined", Datacenter: "dc0", HostKey: schema.PublicKeyOf(joining.Key)}, token, joining.Key))
+	joining.Crash()
+	agent := startBillingAgent(cluster, joining.Key)
+	require(t, agent.WaitUntilRegistered())
+	require(t, cluster.RunFor(40*time.Second))
+	if dialCount := countRelayDials(cluster) - earlierDialCount; joining.ReplicaDialCount+agent.ReplicaDialCount != 0 || dialCount != 4 {
+		t.Errorf("the two processes have dialled %d and %d replicas and %d relays, expected no replica and two relays each", joining.ReplicaDialCount, agent.ReplicaDialCount, dialCount)
+	}
+}
+
 func TestRejectionArrivesThroughRelays(t *testing.T) {
 	cluster, workload := bootWithRelays(t, 0, 0)
 	issue := workload.buildIssue("billing", 0)
