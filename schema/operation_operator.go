@@ -16,6 +16,12 @@ const MaxGrantRules = 255
 // RelayGrant is the element of Grant.Services that lets the group's hosts be relays. No pattern implies it.
 const RelayGrant = "_relay"
 
+// EmptyGrant is the element of Grant.Services for hosts that only look up names. It matches no service, and needs state version 4.
+const EmptyGrant = "_none"
+
+// IsSpecialGrant reports whether an element of Grant.Services is RelayGrant or EmptyGrant. Only the scope "*" covers those.
+func IsSpecialGrant(service string) bool { return service == RelayGrant || service == EmptyGrant }
+
 // MinAbsence is the lowest Grant.MaxAbsence other than 0.
 const MinAbsence = 24 * time.Hour
 

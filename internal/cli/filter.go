@@ -50,6 +50,6 @@ func matchesPrefixPattern(values []string, pattern string) bool {
 // matchesPattern is for services. It also lets a value be a pattern, so that a service finds the grants or scopes that cover it.
 // The scope * covers aliases and relays, which no pattern of a grant does.
 func matchesPattern(values []string, pattern string, areScopes bool) bool {
-	isCoverable := areScopes || !strings.HasPrefix(pattern, schema.AliasPrefix) && pattern != schema.RelayGrant
+	isCoverable := areScopes || !strings.HasPrefix(pattern, schema.AliasPrefix) && !schema.IsSpecialGrant(pattern)
 	return isCoverable && schema.MatchesService(values, pattern) || slices.ContainsFunc(values, func(value string) bool { return schema.MatchesService([]string{pattern}, value) })
 }

@@ -119,7 +119,7 @@ func NormalizeServicePatterns(patterns []string) ([]string, error) {
 		if err := schema.ValidateAlias(alias); isAlias && err != nil {
 			return nil, err
 		}
-		if err := schema.ValidateServicePattern(pattern); !isAlias && pattern != schema.RelayGrant && err != nil {
+		if err := schema.ValidateServicePattern(pattern); !isAlias && !schema.IsSpecialGrant(pattern) && err != nil {
 			return nil, err
 		}
 		normalized = append(normalized, pattern)

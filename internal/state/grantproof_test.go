@@ -61,3 +61,14 @@ func FuzzCheckGrant(f *testing.F) {
 		}
 	})
 }
+
+func TestEmptyGrantCoversNoServiceAndNoPrefixScopeCoversIt(t *testing.T) {
+	operation := &schema.SetGroup{Group: "web", Grant: makeGrant(schema.EmptyGrant)}
+	version3, h := newServingHarness(t, useVersion3), newServingHarness(t)
+	version3.refuse(schema.Conflict, "state version 4", version3.signAsAdmins(operation))
+	h.accept(h.signAsAdmins(operation), h.signAsAdmins(&schema.SetOperator{Operator: "o", Key: h.deriveKey("o"), Services: []string{"web-*", "*.*"}}))
+	h.requireProvenGrant("h1", &operation.Grant)
+	h.refuse(schema.Unauthorized, "not granted", h.sign("h1", makeIssue("a", "")))
+	h.refuse(schema.Malformed, "", h.sign("h1", makeServiceIssue(schema.EmptyGrant, "a", "")))
+	h.refuse(schema.Unauthorized, "outside the operator's scope", h.sign("o", &schema.SetGroup{Group: "web", Grant: makeGrant("web-*")}))
+}

@@ -80,6 +80,9 @@ func (t *transaction) checkGrantVersion(grant *schema.Grant) *schema.Refusal {
 	if !t.rules.HasExtendedGrants && grant.IsExtended() {
 		return schema.Refuse(schema.Conflict, "max_absence, organization and organizational_unit need state version 2, and the cluster has version 1")
 	}
+	if !t.rules.HasEmptyGrants && slices.Contains(grant.Services, schema.EmptyGrant) {
+		return schema.Refuse(schema.Conflict, "service %s needs state version 4", schema.EmptyGrant)
+	}
 	return nil
 }
 

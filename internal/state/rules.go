@@ -100,6 +100,8 @@ type Rules struct {
 	CertifiesP521 bool `since:"4"`
 	// A request, a grant or a host's many releases may shorten a certificate, which counts toward the allowance only until it expires.
 	HasShorterLifetimes bool `since:"4"`
+	// A grant may be schema.EmptyGrant.
+	HasEmptyGrants bool `since:"4"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

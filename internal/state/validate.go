@@ -152,7 +152,7 @@ func validateNewMembers(members []schema.Member) error {
 // ValidateGrant returns an error for a grant that SetGroup would refuse as malformed.
 func ValidateGrant(grant *schema.Grant) error {
 	if len(grant.Services) == 0 {
-		return errors.New("grant has no service pattern, expected at least 1")
+		return fmt.Errorf("grant has no service pattern, expected at least 1, or %s", schema.EmptyGrant)
 	}
 	if grant.MaxInstances == 0 || grant.OperationsPerMinute == 0 {
 		return fmt.Errorf("grant allows %d instances and %d operations per minute, expected at least 1 of each",
@@ -176,7 +176,7 @@ func ValidateGrant(grant *schema.Grant) error {
 			return fmt.Errorf("network %q is not canonical, expected %q", network, prefix.Masked())
 		}
 	}
-	return ValidatePatterns(slices.DeleteFunc(slices.Clone(grant.Services), func(service string) bool { return service == schema.RelayGrant }))
+	return ValidatePatterns(slices.DeleteFunc(slices.Clone(grant.Services), schema.IsSpecialGrant))
 }
 
 // ValidatePatterns returns an error unless each pattern is a service pattern or an alias.
