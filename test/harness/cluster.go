@@ -31,7 +31,9 @@ func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 // OpenCluster is StartCluster, but starts no process and enrols no host.
 func OpenCluster(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
-	options.Executable = cmp.Or(options.Executable, BuildProgram(t, "septet"))
+	if options.Executable == "" {
+		options.Executable = BuildProgram(t, "septet")
+	}
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	options.CertificateLifetime = cmp.Or(options.CertificateLifetime, 6*time.Hour)
 	if options.BasePort == 0 {

@@ -1,0 +1,114 @@
+package instances
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// GrantInterval is the time between two reads of the grant.
+	GrantInterval = 2 * time.Second
+	grantTimeout  = 30 * time.Second
+	// minStateVersion is the first with namespaces and incarnations.
+	minStateVersion = 4
+)
+
+// A Grant is the host's proven grant. It is immutable.
+type Grant struct {
+	schema.Grant
+	// ReadAt precedes the read, so the Grant reflects every change that had committed by then.
+	ReadAt   time.Time
+	networks []netip.Prefix
+}
+
+// NewGrant parses grant.
+func NewGrant(grant schema.Grant, readAt time.Time) *Grant {
+	parsed := &Grant{Grant: grant, ReadAt: readAt}
+	for _, network := range grant.Networks {
+		if prefix, err := netip.ParsePrefix(network); err == nil {
+			parsed.networks = append(parsed.networks, prefix)
+		}
+	}
+	return parsed
+}
+
+// CheckService returns an error unless the grant covers service.
+func (g *Grant) CheckService(service string) error {
+	if !schema.MatchesService(g.Services, service) {
+		return fmt.Errorf("service %s is outside the controller's grant", service)
+	}
+	return nil
+}
+
+// CheckAddress returns an error unless the grant covers address.
+func (g *Grant) CheckAddress(address netip.Addr) error {
+	if !slices.ContainsFunc(g.networks, func(network netip.Prefix) bool { return network.Contains(address) }) {
+		return fmt.Errorf("address %s is outside the networks of the controller's grant", address)
+	}
+	return nil
+}
+
+// GetGrant returns the latest grant that was read. It is nil before WaitUntilReady has succeeded.
+func (r *Registry) GetGrant() *Grant { return r.grant.Load() }
+
+// GrantChanges receives a value after a Grant with other contents has replaced the first.
+func (r *Registry) GrantChanges() <-chan struct{} { return r.grantChanges }
+
+func (r *Registry) pollGrant(ctx context.Context) {
+	if !r.config.HasQuorum() { // A lying replica could then choose the head.
+		return
+	}
+	call, cancel := context.WithTimeout(ctx, grantTimeout)
+	defer cancel()
+	readAt := time.Now()
+	grant, err := blocking.Await(call, r.client, r.readGrant)
+	if err != nil {
+		if ctx.Err() == nil {
+			r.config.Logger.Error("cannot read the controller's grant", "error", err)
+		}
+		return
+	}
+	if previous := r.grant.Swap(NewGrant(*grant, readAt)); previous != nil && !reflect.DeepEqual(&previous.Grant, grant) {
+		r.config.Logger.Info("the controller's grant has changed", "services", grant.Services, "networks", grant.Networks, "max_instances", grant.MaxInstances)
+		select {
+		case r.grantChanges <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (r *Registry) readGrant(scope *sched.Scope, done func(*schema.Grant, error)) {
+	core := r.client.Core()
+	hostKey := schema.PublicKeyOf(core.Submitter.GetHostKey())
+	core.Reader.GetHead(scope, env.Then(done, func(head *schema.Head) {
+		if version := head.Seal.StateVersion; version < minStateVersion {
+			done(nil, fmt.Errorf("the cluster has state version %d, expected at least %d", version, minStateVersion))
+			return
+		}
+		peers.Call(core.Peers, scope, peers.Options{}, &protocol.GetGrant{MinSize: head.Size}, func(reply *protocol.GrantReply) (*schema.Grant, error) {
+			if err := core.Reader.VerifyStateHead(&reply.Head, head.Size); err != nil {
+				return nil, err
+			}
+			return state.CheckGrant(&reply.Head.Seal, hostKey, reply.Proof)
+		}, env.Then(done, func(grant *schema.Grant) {
+			if grant == nil {
+				done(nil, errors.New("the host's group has been deleted; join again with a new token"))
+			} else {
+				done(grant, nil)
+			}
+		}))
+	}))
+}

@@ -1,0 +1,96 @@
+package instances
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/testing/testutil"
+)
+
+var testStart = time.Unix(1_800_000_000, 0)
+
+func TestNamespaceReservesOnlyAsManyCertificatesAsRemainFree(t *testing.T) {
+	var certificates allowance
+	var cancelLast func()
+	requireReserved := func(namespace string, elapsed, lifetime time.Duration, expectedCount int) {
+		t.Helper()
+		count := 0
+		for cancel := certificates.reserve(namespace, testStart.Add(elapsed), lifetime, 100); cancel != nil; count++ {
+			cancelLast, cancel = cancel, certificates.reserve(namespace, testStart.Add(elapsed), lifetime, 100)
+		}
+		if count != expectedCount {
+			t.Fatalf("namespace %s has reserved %d after %v, expected %d", namespace, count, elapsed, expectedCount)
+		}
+	}
+	requireReserved("a", 0, time.Hour, 50)
+	requireReserved("b", 0, 6*time.Hour, 25)
+	cancelLast()
+	requireReserved("b", 59*time.Minute, 6*time.Hour, 1)
+	requireReserved("a", 59*time.Minute, time.Hour, 0)
+	requireReserved("b", 62*time.Minute, 6*time.Hour, 25)
+	requireReserved("a", 8*time.Hour, time.Hour, 50)
+	if len(certificates.countsByMinute) != 1 {
+		t.Errorf("%d minutes are stored, expected 1", len(certificates.countsByMinute))
+	}
+}
+
+func TestLeasesAreExtendedInTimeThroughFailovers(t *testing.T) {
+	const podCount = 300
+	for _, lifetime := range []time.Duration{time.Minute, time.Hour} {
+		random, now := rand.New(rand.NewPCG(1, 2)), testStart
+		schedule, extendedAt, extensionCount := extensionSchedule{doneUntil: now}, map[string]time.Time{}, 0
+		for index := range podCount {
+			extendedAt[fmt.Sprint("pod-", index)] = now
+		}
+		for now.Before(testStart.Add(5 * lifetime)) {
+			if now = now.Add(scheduleInterval); random.IntN(200) == 0 {
+				now = now.Add(15 * time.Second)
+				schedule = extensionSchedule{doneUntil: now.Add(-failoverDuration)}
+			}
+			isDue := schedule.advance(now, lifetime)
+			for uid, previous := range extendedAt {
+				if age := now.Sub(previous); age > lifetime*2/3 {
+					t.Fatalf("the lease of %s is %v old, and lasts %v", uid, age, lifetime)
+				}
+				if isDue != nil && isDue(uid) {
+					extendedAt[uid] = now
+					extensionCount++
+				}
+			}
+		}
+		if limit := podCount * 5 * (extensionsPerLifetime + 1); extensionCount > limit {
+			t.Errorf("%d extensions with a lifetime of %v, expected at most %d", extensionCount, lifetime, limit)
+		}
+	}
+}
+
+func TestEveryLeaseIsExtendedAfterAChangeOfTheLifetimeOrTheClock(t *testing.T) {
+	for _, next := range []extensionSchedule{{24 * time.Hour, testStart.Add(time.Second)}, {time.Hour, testStart.Add(-time.Hour)}, {time.Hour, testStart.Add(time.Hour)}} {
+		schedule := extensionSchedule{time.Hour, testStart}
+		isDue := schedule.advance(next.doneUntil, next.lifetime)
+		for index := range 1000 {
+			if isDue == nil || !isDue(fmt.Sprint(index)) {
+				t.Fatalf("pod %d is not due with a lifetime of %v at %v", index, next.lifetime, next.doneUntil)
+			}
+		}
+	}
+}
+
+func TestNoTwoAccountsGetOneName(t *testing.T) {
+	const domain, uid = "example.test", "0b5f7b5e-5f1c-4c3e-9d53-0e6a1f1c2d3e"
+	first, second := testutil.Must(BuildName(domain, "a-b", "c", uid)), testutil.Must(BuildName(domain, "a", "b-c", uid))
+	if first == second {
+		t.Errorf("both accounts have the name %s", first)
+	}
+	longest := strings.Repeat("a", 63)
+	testutil.Must(BuildName(domain, longest, longest, uid))
+	for _, test := range [][3]string{{domain, "a.b", "c"}, {domain, "a.b", ""}, {domain, "a", ""}, {domain, longest + "a", "c"}, {domain, "a", "svc"}, {domain, "r1", "replica"},
+		{domain, "_relay", "ams"}, {longest + "." + longest[:50], longest, longest}} {
+		if name, err := BuildName(test[0], test[1], test[2], uid); err == nil {
+			t.Errorf("account %q of namespace %q has the name %s", test[1], test[2], name)
+		}
+	}
+}

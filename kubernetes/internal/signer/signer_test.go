@@ -1,0 +1,159 @@
+package signer
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"strings"
+	"testing"
+
+	certificatesv1 "k8s.io/api/certificates/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/kubernetes/internal/objects"
+)
+
+const testDomain, ownName = "example.test", "shop.retail.ns.example.test"
+
+var (
+	testKey  = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	testMeta = metav1.ObjectMeta{Namespace: "retail", Name: "request", UID: "request-uid"}
+)
+
+// decodeRequest takes object through JSON, as a watch does.
+func decodeRequest(object any) *objects.Request {
+	complete := new(unstructured.Unstructured)
+	if err := complete.UnmarshalJSON(testutil.Must(json.Marshal(object))); err != nil {
+		panic(err)
+	}
+	return objects.Compact(complete).(*objects.Request)
+}
+
+// describeIssue returns "ignored", "pending", the refusal, or the name and the lifetime.
+func describeIssue(t *testing.T, kind requestKind, request *objects.Request) string {
+	if request.Pending == nil {
+		return "ignored"
+	}
+	issue, err := kind.buildIssue(request, testDomain)
+	if cause, isRefused := errors.AsType[*refusal](err); isRefused {
+		return cause.reason + ": " + cause.message
+	} else if err != nil {
+		return "pending"
+	}
+	if !bytes.Equal(issue.PublicKeyInfo, testutil.Must(x509.MarshalPKIXPublicKey(testKey.Public()))) {
+		t.Errorf("the Issue for %s has another key", issue.Name)
+	}
+	return fmt.Sprint(issue.Name, " ", issue.Lifetime)
+}
+
+func TestPodRequestOfVersion1(t *testing.T) {
+	type request = certificatesv1.PodCertificateRequest
+	weakKey := testutil.Must(ecdsa.GenerateKey(elliptic.P224(), rand.Reader))
+	for expected, edit := range map[string]func(*request, *objects.Pod){
+		"shop.retail/pod-uid 1h0m0s":       func(*request, *objects.Pod) {},
+		"ignored":                          func(r *request, _ *objects.Pod) { r.Status.Conditions = []metav1.Condition{{Type: "Denied"}} },
+		"pending":                          func(_ *request, p *objects.Pod) { p.UID = "successor" },
+		"PodMismatch: pod shop-0 does not": func(r *request, _ *objects.Pod) { r.Spec.NodeName = "other" },
+		"PodMismatch: pod shop-0 has no":   func(_ *request, p *objects.Pod) { p.MountsCertificate = false },
+		"InvalidUnverifiedUserAnnotations": func(r *request, _ *objects.Pod) {
+			r.Spec.UnverifiedUserAnnotations = map[string]string{"septet.internal/service": "billing"}
+		},
+		"UnsupportedKeyType": func(r *request, _ *objects.Pod) {
+			r.Spec.StubPKCS10Request = testutil.Must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), weakKey))
+		},
+	} {
+		pod := &objects.Pod{ServiceAccount: "shop", NodeName: "node", IsActive: true, MountsCertificate: true}
+		pod.Namespace, pod.Name, pod.UID = "retail", "shop-0", "pod-uid"
+		complete := &request{TypeMeta: metav1.TypeMeta{Kind: "PodCertificateRequest"}, ObjectMeta: testMeta, Spec: certificatesv1.PodCertificateRequestSpec{
+			SignerName: objects.SignerName, PodName: pod.Name, PodUID: pod.UID, ServiceAccountName: "shop", NodeName: "node", MaxExpirationSeconds: new(int32(3600)),
+			StubPKCS10Request: testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"billing.svc.example.test"}}, testKey)),
+		}}
+		edit(complete, pod)
+		kind := podRequests{func(key types.NamespacedName) *objects.Pod {
+			return map[types.NamespacedName]*objects.Pod{pod.GetKey(): pod}[key]
+		}}
+		if actual := describeIssue(t, kind, decodeRequest(complete)); !strings.HasPrefix(actual, expected) {
+			t.Errorf("the result is %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func encodeCSR(template x509.CertificateRequest) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, testKey))})
+}
+
+// newCertManagerRequest returns an approved request for ownName, with overrides in its spec.
+func newCertManagerRequest(overrides map[string]any) *objects.Request {
+	spec := map[string]any{
+		"request":   encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName}}),
+		"issuerRef": map[string]string{"group": objects.Group, "kind": objects.IssuerKind, "name": objects.IssuerName},
+	}
+	maps.Copy(spec, overrides)
+	return decodeRequest(map[string]any{
+		"kind": "CertificateRequest", "metadata": testMeta, "spec": spec,
+		"status": map[string]any{"conditions": []objects.Condition{{Type: "Approved", Status: metav1.ConditionTrue}}},
+	})
+}
+
+func TestCertManagerRequest(t *testing.T) {
+	const accepted = "shop.retail/request-uid 0s"
+	listURIs := func(text string) []*url.URL { return []*url.URL{testutil.Must(url.Parse(text))} }
+	block, _ := pem.Decode(encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName}}))
+	block.Bytes[len(block.Bytes)-1] ^= 1
+	for _, test := range []struct {
+		field    string
+		value    any
+		expected string
+	}{
+		{"usages", []string{"server auth", "key encipherment"}, accepted},
+		{"usages", []string{"code signing"}, `usages has "code signing"`},
+		{"duration", "90m0.5s", "shop.retail/request-uid 1h30m0s"},
+		{"duration", "-1h", "Failed: duration is -1h"},
+		{"duration", "soon", "Failed: time: invalid duration"},
+		{"isCA", true, "isCA is set"},
+		{"issuerRef", map[string]string{"kind": "Issuer", "name": "septet"}, "ignored"},
+		{"issuerRef", map[string]string{"group": objects.Group, "name": "septet"}, "expected SeptetIssuer and septet"},
+		{"request", []byte("text"), "not a CSR"},
+		{"request", make([]byte, 20_000), "the CSR has 20000 bytes"},
+		{"request", pem.EncodeToMemory(block), "does not prove possession"},
+		{"request", encodeCSR(x509.CertificateRequest{}), "the CSR has no name, expected NAME.retail.ns.example.test"},
+		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: ownName}}), accepted},
+		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/ns/retail/sa/shop")}), accepted},
+		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/svc/shop")}), "the URI"},
+		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{"shop.bank.ns.example.test"}}), "the DNS name"},
+		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName, "cart.retail.ns.example.test"}}), "the DNS name"},
+		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{"*.retail.ns.example.test"}}), "Failed: name"},
+		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName}, IPAddresses: []net.IP{{10, 0, 0, 1}}}), "the IP address"},
+	} {
+		if actual := describeIssue(t, certManagerRequests{}, newCertManagerRequest(map[string]any{test.field: test.value})); !strings.Contains(actual, test.expected) {
+			t.Errorf("with another %s the result is %q, expected %q", test.field, actual, test.expected)
+		}
+	}
+}
+
+func FuzzCertManagerRequest(f *testing.F) {
+	f.Add(encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName}}), "1h")
+	f.Fuzz(func(t *testing.T, csr []byte, duration string) {
+		issue, err := certManagerRequests{}.buildIssue(newCertManagerRequest(map[string]any{"request": csr, "duration": duration}), testDomain)
+		if cause, isRefused := errors.AsType[*refusal](err); isRefused && len([]rune(cause.message)) <= maxMessageLength {
+			return
+		}
+		if err != nil || !strings.HasSuffix(issue.Name.Service, ".retail") || issue.Name.Validate() != nil {
+			t.Fatalf("the Issue is %+v with error %v", issue, err)
+		}
+	})
+}
