@@ -105,6 +105,8 @@ type Stats struct {
 	Hedges  int64 `json:"hedges"`
 	// Probes counts the Hedges that a loaded replica declined.
 	Probes int64 `json:"probes"`
+	// RelayDials counts the Dials of relays. On a host with relays, the others show that those have failed it.
+	RelayDials int64 `json:"relay_dials"`
 }
 
 // Stats returns the counters.

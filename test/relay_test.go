@@ -79,6 +79,10 @@ func TestAgentResolvesThroughARelay(t *testing.T) {
 	cluster.WaitForDNS("billing.svc", dns.RcodeSuccess)
 	waitForRelay(t, cluster, "/metrics", "septet_relay_syncs_total [1-9]")
 
+	if _, metrics, err := fetchURL(cluster.AgentStatusURL() + "/metrics"); err != nil || !regexp.MustCompile(`septet_agent_dials_total{peer="relay"} [1-9]`).Match(metrics) {
+		t.Errorf("the agent's metrics count no dial of a relay, with error %v:\n%s", err, metrics)
+	}
+
 	requireSyncAuthorization(t, address, nil, false)
 	requireSyncAuthorization(t, address, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), false)
 

@@ -91,6 +91,7 @@ func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) 
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
 	}
 	a.instances = newInstanceRegistry(a)
+	a.registry.MustRegister(uncheckedCollector{a.collectDials})
 	if host.Agent.ACMEListen != "" {
 		a.acmeBindings.task, a.acmeBindings.changedNames = workqueue.New(1).NewTask(a.applyBindingKeys), map[schema.InstanceName]struct{}{}
 	}

@@ -64,6 +64,13 @@ func newRegistry(collect prometheus.CollectorFunc) *prometheus.Registry {
 	return registry
 }
 
+// collectDials shows whether relays carry the host's calls.
+func (a *agent) collectDials(metrics chan<- prometheus.Metric) {
+	stats, description := a.client.Stats(), prometheus.NewDesc(metricPrefix+"dials_total", "Connections that the agent has opened.", []string{"peer"}, nil)
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(stats.RelayDials), "relay")
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(stats.Dials-stats.RelayDials), "replica")
+}
+
 func (s *Status) collectMetrics(metrics chan<- prometheus.Metric) {
 	addGauge := func(name, help string, value int64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, float64(value))

@@ -91,7 +91,9 @@ func openConnection(p *Peer, hedge *transport.Hedge) *Connection {
 	if c.scope.Err() != nil {
 		return c
 	}
-	s.counters.dials.Add(1)
+	if s.counters.dials.Add(1); p.isRelay {
+		s.counters.relayDials.Add(1)
+	}
 	c.socket = s.config.Network.Dial(p.address, c.hostKey, hedge, c)
 	c.scope.OnCancel(c.releaseSocket)
 	c.scope.After(silenceTimeout, func() {

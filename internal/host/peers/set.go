@@ -75,7 +75,7 @@ type Set struct {
 	editRank func(*calling.Replica[*Peer], *schema.Member)
 	relays   relaySet
 	probe    quorumProbe
-	counters struct{ dials, declinedDials, submits, hedges, probes atomic.Int64 }
+	counters struct{ dials, declinedDials, submits, hedges, probes, relayDials atomic.Int64 }
 }
 
 // New returns a Set without connections. It reads the relay file, so a Set with a Storage must precede the start of the loop.
@@ -105,11 +105,13 @@ type Stats struct {
 	Submits       int64 `json:"submits"`
 	Hedges        int64 `json:"hedges"`
 	Probes        int64 `json:"probes"`
+	RelayDials    int64 `json:"relay_dials"`
 }
 
 // GetStats may be called from any goroutine.
 func (s *Set) GetStats() Stats {
-	return Stats{s.counters.dials.Load(), s.counters.declinedDials.Load(), s.counters.submits.Load(), s.counters.hedges.Load(), s.counters.probes.Load()}
+	relayDials := s.counters.relayDials.Load() // It is read first, so that it never exceeds Dials.
+	return Stats{s.counters.dials.Load(), s.counters.declinedDials.Load(), s.counters.submits.Load(), s.counters.hedges.Load(), s.counters.probes.Load(), relayDials}
 }
 
 // SetPreference lets edit change the site and the distance that the calling policy has for each member.

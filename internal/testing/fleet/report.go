@@ -301,4 +301,5 @@ func addStats(sum *blocking.Stats, stats blocking.Stats, factor int64) {
 	sum.Submits += factor * stats.Submits
 	sum.Hedges += factor * stats.Hedges
 	sum.Probes += factor * stats.Probes
+	sum.RelayDials += factor * stats.RelayDials
 }
