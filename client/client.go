@@ -96,8 +96,8 @@ func (c *Client) Head() *schema.Head {
 
 // Stats counts what a client has done since New.
 type Stats struct {
-	// DeclinedDials counts the optional Dials that a loaded replica refused before the key exchange.
-	Dials         int64 `json:"dials"`
+	Dials int64 `json:"dials"`
+	// DeclinedDials is always 0, since no replica declines a dial.
 	DeclinedDials int64 `json:"declined_dials"`
 	// Submits counts the transmissions of a request that a replica must queue, and Hedges the optional
 	// ones, each of which can cost the cluster a further signature.

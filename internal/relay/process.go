@@ -166,9 +166,6 @@ func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
 				_ = conn.Send(wire.Marshal(&protocol.Frame{CallID: frame.CallID, Message: refused})) // A failure closes conn.
 				return
 			}
-			if _, isSync := frame.Message.(*protocol.Sync); isSync {
-				conn.StartSync()
-			}
 			length := len(payload)
 			conn.RetainFrame(length)
 			s.loop.PostForClient(GetPriority(frame.Message), conn.GetAccount(), func() {

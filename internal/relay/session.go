@@ -25,8 +25,6 @@ type Conn interface {
 	CheckStateVersion(stateVersion uint16) *schema.Refusal
 	SendWithPriority(payload []byte, priority fairshare.Priority) error
 	EnableSampling(key string)
-	DiscardSync()
-	FinishSync()
 }
 
 // A Session serves one Conn.

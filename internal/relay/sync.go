@@ -16,7 +16,6 @@ func (s *Session) serveSync(c *call, sync *protocol.Sync) {
 			c.Refuse(refusal)
 			return
 		}
-		s.conn.FinishSync()
 		c.Reply(&protocol.SyncReply{Payload: payload})
 	})
 }

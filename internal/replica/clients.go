@@ -60,9 +60,6 @@ func (c *clientConnection) updateShare() {
 func (c *clientConnection) receiveCall(payload []byte) {
 	var call protocol.Frame
 	err := wire.Unmarshal(payload, &call)
-	if _, isSync := call.Message.(*protocol.Sync); isSync {
-		c.conn.StartSync()
-	}
 	if err != nil {
 		call.Message = nil // it may be a partial run
 	}
@@ -120,7 +117,7 @@ func (c *clientConnection) sendReply(frame protocol.Frame) {
 
 // chargeRefusal exempts a granted relay, whose pause would stop all its hosts. Package ingress bounds its refused requests.
 func (c *clientConnection) chargeRefusal() {
-	if _, isRelay := c.network.node.CommittedView().FindRelay(c.conn.PeerKey()); !isRelay {
+	if !c.network.node.IsRelay(c.conn.PeerKey()) {
 		c.share.chargeRefusal()
 	}
 }
@@ -132,7 +129,6 @@ func (c *clientConnection) sendFrame(frame protocol.Frame) {
 		priority = fairshare.PriorityRefresh
 	case *protocol.SyncReply:
 		priority = c.syncPriority
-		c.conn.FinishSync()
 		c.conn.EnableSampling(c.share.account) // only an enrolled key gets one
 	case *protocol.Committed, *protocol.RunReply:
 		priority = fairshare.PriorityRequest

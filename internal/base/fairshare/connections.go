@@ -64,16 +64,6 @@ func (c *Connections) Len() int {
 	return c.count
 }
 
-// CountWithoutLargestSource is Len without the connections that are evicted first.
-func (c *Connections) CountWithoutLargestSource() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.count == 0 {
-		return 0
-	}
-	return c.count - c.bySize[0].connections.Len()
-}
-
 // Add registers a connection from address, after evicting the oldest if there are maxCount. Evict must
 // end the connection without blocking. The returned function removes it, and is idempotent.
 func (c *Connections) Add(address net.Addr, maxCount int, evict func()) (remove func()) {

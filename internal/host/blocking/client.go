@@ -106,6 +106,9 @@ func newClient(config Config, options options) (*Client, error) {
 	}
 	c := &Client{config: config, loop: sched.NewLoop(), stopped: make(chan struct{}), saved: make(chan struct{})}
 	sockets := &network{loop: c.loop, dialer: config.DialContext}
+	if options.isRelay {
+		sockets.relayGenesis = &config.GenesisHash
+	}
 	settings := host.Config{
 		Scheduler: c.loop, Network: sockets, Storage: options.storage, Entropy: rand.Reader, Logger: config.Logger,
 		GenesisHash: config.GenesisHash, Replicas: config.Replicas, Relays: config.Relays, HostKey: config.HostKey, Datacenter: config.Datacenter,

@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
 )
 
 // maxPostedByteCount bounds what one connection queues on the loop. Each frame counts as frameOverhead bytes more.
@@ -23,6 +24,8 @@ type network struct {
 	loop    *sched.Loop
 	dialer  transport.Dialer
 	readers sync.WaitGroup
+	// relayGenesis is set for the network of a relay.
+	relayGenesis *schema.Hash
 }
 
 // NewNetwork returns the sockets of hosts that run on loop without a Client.
@@ -39,11 +42,11 @@ type socket struct {
 
 func (s *socket) Close() { s.cancel() }
 
-func (n *network) Dial(address string, hostKey ed25519.PrivateKey, hedge *transport.Hedge, handler peers.Handler) peers.Socket {
+func (n *network) Dial(address string, hostKey ed25519.PrivateKey, handler peers.Handler) peers.Socket {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &socket{cancel: cancel}
 	n.readers.Go(func() {
-		conn, err := n.dialer.DialHedge(ctx, address, hostKey, hedge)
+		conn, err := n.dialReplica(ctx, address, hostKey)
 		if err == nil {
 			s.ReplicaConn = conn
 			context.AfterFunc(ctx, conn.Close)
@@ -53,6 +56,13 @@ func (n *network) Dial(address string, hostKey ed25519.PrivateKey, hedge *transp
 		n.loop.Post(func() { handler.HandleClose(err) })
 	})
 	return s
+}
+
+func (n *network) dialReplica(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*transport.ReplicaConn, error) {
+	if n.relayGenesis != nil && hostKey != nil {
+		return n.dialer.DialAsRelay(ctx, address, hostKey, *n.relayGenesis)
+	}
+	return n.dialer.Dial(ctx, address, hostKey)
 }
 
 func (n *network) readFrames(ctx context.Context, conn *transport.ReplicaConn, handler peers.Handler) error {

@@ -10,7 +10,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -148,14 +147,7 @@ func (c *call) callReplicas() {
 }
 
 func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
-	var hedge *transport.Hedge
-	if attempt.IsOptional && !attempt.Replica.isRelay {
-		hedge = &transport.Hedge{IsLate: attempt.Urgency == calling.Late}
-		if primary := c.set.caller.GetPrimary().getMember(); primary != nil {
-			hedge.Primary = primary.ID
-		}
-	}
-	started := attempt.Replica.getConnection(hedge).startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
+	started := attempt.Replica.Connect().startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
 	c.exchanges = append(c.exchanges, started)
 	if c.options.OnAttempt != nil {
 		c.options.OnAttempt(attempt.Replica)

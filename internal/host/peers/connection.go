@@ -17,7 +17,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -60,8 +59,6 @@ type Connection struct {
 	peer    *Peer
 	set     *Set
 	hostKey ed25519.PrivateKey
-	// hedge, unless nil, lets a loaded replica decline the dial.
-	hedge *transport.Hedge
 	// scope is cancelled with the reason for which the connection closes.
 	scope  *sched.Scope
 	socket Socket
@@ -83,9 +80,9 @@ type Connection struct {
 	isUnanswered    bool
 }
 
-func openConnection(p *Peer, hedge *transport.Hedge) *Connection {
+func openConnection(p *Peer) *Connection {
 	s := p.set
-	c := &Connection{peer: p, set: s, hedge: hedge, hostKey: s.config.GetHostKey(), scope: s.env.Lifetime.NewChild(), pending: map[uint64]*exchange{}}
+	c := &Connection{peer: p, set: s, hostKey: s.config.GetHostKey(), scope: s.env.Lifetime.NewChild(), pending: map[uint64]*exchange{}}
 	c.requests = protocol.NewCallPacker(s.env, c.sendRequests)
 	c.Session = s.config.Trust.NewSession(c.scope, c)
 	if c.scope.Err() != nil {
@@ -94,7 +91,7 @@ func openConnection(p *Peer, hedge *transport.Hedge) *Connection {
 	if s.counters.dials.Add(1); p.isRelay {
 		s.counters.relayDials.Add(1)
 	}
-	c.socket = s.config.Network.Dial(p.address, c.hostKey, hedge, c)
+	c.socket = s.config.Network.Dial(p.address, c.hostKey, c)
 	c.scope.OnCancel(c.releaseSocket)
 	c.scope.After(silenceTimeout, func() {
 		if c.state == dialing {
@@ -173,14 +170,8 @@ func (c *Connection) HandleClose(err error) {
 	case c.scope.Err() != nil:
 	case c.state != dialing:
 		c.scope.Cancel(fmt.Errorf("connection failed: %w", err))
-	case c.hedge == nil || !errors.Is(err, transport.ErrHandshakeRefused):
-		c.scope.Cancel(fmt.Errorf("unreachable: %w", err))
-	case c.hedge.IsSync:
-		c.set.counters.declinedDials.Add(1)
-		c.scope.Cancel(calling.ErrSaturated)
 	default:
-		c.set.counters.declinedDials.Add(1)
-		c.scope.Cancel(calling.ErrDialDeclined)
+		c.scope.Cancel(fmt.Errorf("unreachable: %w", err))
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/calling"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -20,7 +19,7 @@ const (
 )
 
 // A quorumProbe tests the members that a stalled request has not asked, so that its error says whether
-// a quorum is reachable even if no replica admits that none is. A loaded replica declines its dials.
+// a quorum is reachable even if no replica admits that none is.
 type quorumProbe struct {
 	startedAt, nextStartAt time.Duration
 	failures               []calling.Failure[*Peer]
@@ -45,7 +44,7 @@ func (s *Set) probeMembers(wasAsked func(*Peer) bool) {
 			continue
 		}
 		scope := s.env.Lifetime.WithTimeout(quorumProbeTimeout)
-		p.getConnection(new(transport.Hedge)).Session.SyncChain(scope, func(err error) {
+		p.Connect().Session.SyncChain(scope, func(err error) {
 			if scope.Close(); err != nil {
 				s.probe.failures = append(s.probe.failures, calling.Failure[*Peer]{Replica: p, Err: err})
 			}
@@ -90,7 +89,7 @@ func isOutsideQuorum(err error) bool {
 	if refusal := GetRefusal(err); refusal != nil {
 		return refusal.Code == schema.Unavailable
 	}
-	return !errors.Is(err, calling.ErrNoResult) && !errors.Is(err, calling.ErrDialDeclined)
+	return !errors.Is(err, calling.ErrNoResult)
 }
 
 // NewUnavailableError returns an error that names no replica. It may be called from any goroutine.

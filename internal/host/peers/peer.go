@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/lomafreight/septet/internal/net/calling"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -57,17 +56,13 @@ func (p *Peer) getConnectionState() calling.ConnectionState {
 // awaitsHandshake reports whether the latest connection, which must exist, lacks its TLS handshake.
 func (p *Peer) awaitsHandshake() bool { return p.connection.state == dialing }
 
-// getConnection returns a connection without waiting for it. If it has to dial, a loaded replica may
-// decline a hedge that is not nil. It spends no budget, so a caller that retries must.
-func (p *Peer) getConnection(hedge *transport.Hedge) *Connection {
+// Connect returns a connection without waiting for it. It spends no budget, so a caller that retries must.
+func (p *Peer) Connect() *Connection {
 	if p.connection == nil || !p.connection.isUsable() {
-		p.connection = openConnection(p, hedge)
+		p.connection = openConnection(p)
 	}
 	return p.connection
 }
-
-// Connect returns a connection for a single call to this peer.
-func (p *Peer) Connect() *Connection { return p.getConnection(nil) }
 
 // connectWithinBudget dials only if the budget allows it. Otherwise it returns the failure of the last
 // connection, or errDialBudget.

@@ -16,7 +16,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -25,7 +24,7 @@ import (
 type Network interface {
 	// Dial returns at once. The methods of handler run on the loop, and none runs before Dial has returned.
 	// A loaded peer may decline a hedge that is not nil, with transport.ErrHandshakeRefused.
-	Dial(address string, hostKey ed25519.PrivateKey, hedge *transport.Hedge, handler Handler) Socket
+	Dial(address string, hostKey ed25519.PrivateKey, handler Handler) Socket
 }
 
 // A Socket is one connection. Its methods do not block.
@@ -75,7 +74,7 @@ type Set struct {
 	editRank func(*calling.Replica[*Peer], *schema.Member)
 	relays   relaySet
 	probe    quorumProbe
-	counters struct{ dials, declinedDials, submits, hedges, probes, relayDials atomic.Int64 }
+	counters struct{ dials, submits, hedges, probes, relayDials atomic.Int64 }
 }
 
 // New returns a Set without connections. It reads the relay file, so a Set with a Storage must precede the start of the loop.
@@ -111,7 +110,7 @@ type Stats struct {
 // GetStats may be called from any goroutine.
 func (s *Set) GetStats() Stats {
 	relayDials := s.counters.relayDials.Load() // It is read first, so that it never exceeds Dials.
-	return Stats{s.counters.dials.Load(), s.counters.declinedDials.Load(), s.counters.submits.Load(), s.counters.hedges.Load(), s.counters.probes.Load(), relayDials}
+	return Stats{s.counters.dials.Load(), 0, s.counters.submits.Load(), s.counters.hedges.Load(), s.counters.probes.Load(), relayDials}
 }
 
 // SetPreference lets edit change the site and the distance that the calling policy has for each member.

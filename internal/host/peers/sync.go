@@ -37,5 +37,5 @@ func (syncTransport) ExtendChain(server *Peer, done func(error)) {
 func (syncTransport) Sync(server *Peer, payload []byte, done func([]byte, error)) {
 	scope := server.set.env.Lifetime.WithTimeout(silenceTimeout)
 	done = env.CloseBefore(scope, done)
-	trust.CallPeer(scope, server.getConnection(nil), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
+	trust.CallPeer(scope, server.Connect(), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
 }

@@ -21,15 +21,8 @@ const (
 	maxTurnsPerWait = 8
 )
 
-// Errors for Attempt.Finish.
-var (
-	// ErrInvalidReply marks a reply that only a faulty replica sends.
-	ErrInvalidReply = errors.New("invalid reply")
-	// ErrDialDeclined marks an optional dial that a loaded replica has refused before the handshake.
-	ErrDialDeclined = errors.New("declined an optional connection")
-	// ErrSaturated is the ErrDialDeclined of an urgent call, which a backlog of requests does not cause.
-	ErrSaturated = fmt.Errorf("%w: it is saturated", ErrDialDeclined)
-)
+// ErrInvalidReply marks, for Attempt.Finish, a reply that only a faulty replica sends.
+var ErrInvalidReply = errors.New("invalid reply")
 
 // Errors from Call.Cancel.
 var (
@@ -49,10 +42,8 @@ func ClassifyVerification(err error) error {
 // An Attempt is one transmission of a call to one replica. Once it has ended, only a result has an effect.
 type Attempt[K comparable] struct {
 	Replica K
-	// IsOptional lets the replica decline the attempt, and its dial, under load.
+	// IsOptional lets the replica decline the attempt under load.
 	IsOptional bool
-	// Urgency is Ordinary unless IsOptional is set.
-	Urgency Urgency
 
 	call                     *Call[K]
 	replica                  *replicaState[K]
@@ -71,11 +62,6 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	if c.IsRedundant && cost > 0 {
 		caller.requestDebtEnd = caller.budget.getAvailableAt(now, cost, false)
 	}
-	urgency := Ordinary
-	if isOptional && (c.isUrgent() || caller.needsDial(r)) {
-		urgency = c.getUrgency(r)
-		r.hedgeUrgency = urgency
-	}
 	if caller.needsDial(r) {
 		caller.closeSurplusConnection()
 		caller.dialCount++
@@ -84,7 +70,7 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	if !r.isSilent {
 		r.isSilent, r.silentSince = true, now
 	}
-	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, Urgency: urgency, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount, awaitedDial: !caller.isConnected(r)}
+	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount, awaitedDial: !caller.isConnected(r)}
 	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
 	c.startedCount++
 	if c.isUrgent() {
@@ -116,7 +102,7 @@ func (a *Attempt[K]) Acknowledge() {
 }
 
 // Finish ends the attempt. A nil err is a verified result, and ends the call. Otherwise err wraps a
-// *schema.Refusal, ErrInvalidReply or ErrDialDeclined, or is a failure of the connection. Member is the
+// *schema.Refusal or ErrInvalidReply, or is a failure of the connection. Member is the
 // current member that has authenticated at the replica, or 0.
 func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
 	if a.hasEnded {
@@ -150,7 +136,7 @@ func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
 // isDeclinedBy reports whether err is the load signal.
 func (a *Attempt[K]) isDeclinedBy(err error) bool {
 	refusal := getRefusal(err)
-	return errors.Is(err, ErrDialDeclined) || a.IsOptional && refusal != nil && refusal.Code == schema.Overloaded
+	return a.IsOptional && refusal != nil && refusal.Code == schema.Overloaded
 }
 
 // isCallOverdue reports whether the declining replica, loaded as it is, would have done far better than
@@ -160,8 +146,6 @@ func (a *Attempt[K]) isCallOverdue(decline error) bool {
 	return len(a.call.attempts) > 0 && !slices.ContainsFunc(a.call.attempts, func(pending *Attempt[K]) bool {
 		expectedDelay := now - a.startedAt
 		switch {
-		case refusal == nil:
-			expectedDelay += maxRetryDelay
 		case pending.countLaterResults() > 0:
 			expectedDelay += refusal.RetryAfter
 		case pending.isAcknowledged:

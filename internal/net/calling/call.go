@@ -33,12 +33,9 @@ type Call[K comparable] struct {
 	MinTimeout time.Duration
 	// HedgeInterval, if set, makes the call urgent, as one with a deadline is. It neither waits for other calls nor
 	// delays them. It is hedged at this fixed interval up to MaxAttempts pending attempts, or more while
-	// no dial is answered. Its dials are optional while any replica is connected.
+	// no dial is answered.
 	HedgeInterval time.Duration
 	MaxAttempts   int
-	// GetUrgency, unless nil, returns the Urgency that an optional attempt at replica would have now.
-	// HasDeclined says that the replica has recently declined one.
-	GetUrgency func(replica K, hasDeclined bool) Urgency
 	// AwaitsHandshake is set only for a call that is not redundant and may find all replicas but one unresponsive. Once it has held
 	// for dialCost at over f of the call's replicas, the further attempts are minTimeout apart, as far as the budget allows.
 	// A Connecting replica may have completed its handshake, and be sending a long epoch chain.
@@ -123,10 +120,9 @@ func (c *Call[K]) endCall() {
 		c.attempts[0].cancelAttempt()
 	}
 	if c.element != nil {
-		c.caller.restartRequestTimeoutIfOldest(c)
 		c.caller.redundantCalls.Remove(c.element)
 	}
-	c.Send, c.Reject, c.GetUrgency = nil, nil, nil // A pending timer must not keep the message alive.
+	c.Send, c.Reject = nil, nil // A pending timer must not keep the message alive.
 }
 
 func (c *Call[K]) isUrgent() bool { return c.HedgeInterval > 0 }

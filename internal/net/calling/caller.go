@@ -2,9 +2,8 @@
 //
 // A call has a required attempt at the most preferred replica, and optional attempts at up to f
 // more: at once if the call is redundant, and otherwise after a timeout. A loaded replica declines an
-// optional attempt or its dial, and that is the only load signal. The package does no I/O and runs on a
-// sched.Scheduler, so the client and the simulator share it. See journal/calling-policy.md and
-// journal/hedge-admission.md.
+// optional attempt, and that is the only load signal. The package does no I/O and runs on a
+// sched.Scheduler, so the client and the simulator share it. See journal/calling-policy.md.
 //
 // Invariants: every dial, and every further attempt at a replica that has failed or declined, spends
 // one Budget. No replica's word demotes another. Fewer than f+1 members cannot end a call, except with
@@ -67,8 +66,6 @@ type Caller[K comparable] struct {
 	urgentCalls, failedCalls, newCalls []*Call[K]
 	// redundantCalls holds each running redundant *Call[K], oldest first.
 	redundantCalls list.List
-	// requestsLateAt is lateRequestTimeout after the first of redundantCalls became the first.
-	requestsLateAt time.Duration
 	// dispatchAt is the time of the earliest pending dispatch, if isDispatchPending.
 	dispatchAt        time.Duration
 	isDispatchPending bool
@@ -86,7 +83,6 @@ func (c *Caller[K]) Start(call *Call[K]) {
 	call.caller, call.startedAt = c, c.getNow()
 	if call.IsRedundant {
 		call.element = c.redundantCalls.PushBack(call)
-		c.restartRequestTimeoutIfOldest(call)
 	}
 	c.queueCall(&c.newCalls, call)
 	c.scheduleDispatch(c.getNow())
@@ -112,10 +108,10 @@ func (c *Caller[K]) SpendDial() bool {
 
 // SpendProbe reports whether to test a replica for a call's error, and if so spends the budget for its dial. It may
 // overdraw, since f replicas that claim load can keep the budget empty. A replica whose failure is known needs
-// no test, and a loaded cluster gets none.
+// no test.
 func (c *Caller[K]) SpendProbe(key K) bool {
 	r, now := c.findReplica(key), c.getNow()
-	if now < r.penaltyEnd || slices.ContainsFunc(c.replicas, func(other *replicaState[K]) bool { return now < other.declineEnd }) {
+	if now < r.penaltyEnd {
 		return false
 	}
 	c.budget.spend(now, c.getCost(r, false))
@@ -203,7 +199,8 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 	if r == nil || !r.hasOpenWindow() && !call.isUrgent() {
 		return false
 	}
-	call.startAttempt(r, c.isDialOptional(call, r))
+	// An urgent call does not rely on a dial, so that the failure of any other attempt starts the next at once.
+	call.startAttempt(r, call.isUrgent() && c.needsDial(r) && slices.ContainsFunc(c.replicas, c.isConnected))
 	return true
 }
 
@@ -211,8 +208,7 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 // Of a backlog that another replica is draining, r gets only one call in each stallTimeout.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool {
-		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() &&
-			!c.hasDeclined(r, c.redundantCalls.Front().Value.(*Call[K])) && c.isReady(r, r.retryState, true)
+		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() && c.isReady(r, r.retryState, true)
 	}
 	offerCall := func(call *Call[K]) {
 		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
@@ -244,25 +240,15 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 		if r.isFull() && !call.isUrgent() || call.isLimited() && c.exceedsConnectionLimit(r) || !call.isEligible(r) {
 			continue
 		}
-		if c.isDialOptional(call, r) && c.isClusterSaturated(call) {
-			continue
-		}
 		// A call's first attempt on an open connection is no amplification, and another call's failure must not delay it.
 		if !call.isRetry() && !c.needsDial(r) {
 			return r
 		}
-		isOptional := isOptional || c.isDialOptional(call, r)
-		isDeclined := isOptional && c.hasDeclined(r, call)
-		if !isDeclined && c.isReadyFor(call, r, isOptional) {
+		if c.isReadyFor(call, r, isOptional) {
 			return r
 		}
 	}
 	return nil
-}
-
-// isDialOptional reports whether an attempt that call requires would need a dial that r may decline.
-func (c *Caller[K]) isDialOptional(call *Call[K], r *replicaState[K]) bool {
-	return call.isUrgent() && c.needsDial(r) && slices.ContainsFunc(c.replicas, c.isConnected)
 }
 
 // isClusterBackingOff reports whether f+1 replicas await their retry time. One of them is correct, so
@@ -325,13 +311,6 @@ func (c *Caller[K]) hasEnoughConnections() bool {
 
 func (c *Caller[K]) isUnresponsive(r *replicaState[K]) bool {
 	return c.config.SilenceTimeout > 0 && r.isSilent && len(r.attempts) > 0 && c.getNow()-r.silentSince >= c.config.SilenceTimeout
-}
-
-// isClusterSaturated reports whether f+1 replicas are connected or saturated, and one is saturated. A correct
-// replica can then be reached without a handshake, or has no capacity for one.
-func (c *Caller[K]) isClusterSaturated(call *Call[K]) bool {
-	isSaturated := func(r *replicaState[K]) bool { return c.hasDeclined(r, call) }
-	return slices.ContainsFunc(c.replicas, isSaturated) && c.countReplicas(func(r *replicaState[K]) bool { return c.isConnected(r) || isSaturated(r) }) > c.maxFaulty
 }
 
 // exceedsConnectionLimit reports whether a dial of r would replace one of f+1 connections too soon after

@@ -87,15 +87,22 @@ func TestSilentOptionalAttemptDoesNotReplaceAFailedRequiredOne(t *testing.T) {
 	f.requireResults(1, time.Minute+2*roundTrip)
 }
 
-func TestDeclinedDialsAreRareAndDoNotHoldARequest(t *testing.T) {
-	f := newFixture(t)
-	f.replicas[0].behaviour = discardAttempt
-	setDialError(f.replicas, calling.ErrDialDeclined)
-	f.startRequests(4)
-	f.RunFor(10 * time.Second)
-	f.expectEqual("dial count", f.sumCounts().dialCount, 3)
-	f.expectEqual("connection count", f.countConnections(), 1)
-	f.requireResults(4, 30*time.Second)
+// The correct replicas stay loaded, and decline every copy. A liar may serve the host's later requests.
+func TestLiarsDoNotHoldARequestUnderALastingBacklog(t *testing.T) {
+	for _, laterRequestCount := range []int{0, 10} {
+		f := newFixture(t)
+		setBehaviour(f.replicas, serveUnderLoad(time.Second))
+		setBehaviour(f.replicas[:2], discardAttempt)
+		f.startRequests(1)
+		f.RunFor(time.Second)
+		f.replicas[0].behaviour = serveAfter(0)
+		for range laterRequestCount {
+			f.startRequests(1)
+			f.RunFor(500 * time.Millisecond)
+		}
+		f.requireResults(1+laterRequestCount, 8*time.Second-f.Now())
+		f.expectEqual("dial count", f.sumCounts().dialCount, 3)
+	}
 }
 
 func TestHostLeavesDiscardingReplicasOnceAnotherHasCapacity(t *testing.T) {
@@ -369,7 +376,7 @@ func TestReadTimeoutFollowsTheFastestReplica(t *testing.T) {
 func TestDeclinedHedgesStopAtThreeReplicas(t *testing.T) {
 	f := newFixture(t)
 	f.replicas[0].behaviour = ignoreAttempt
-	setDialError(f.replicas, calling.ErrDialDeclined)
+	setBehaviour(f.replicas[1:], serveUnderLoad(time.Hour))
 	f.startRead()
 	f.RunFor(time.Minute)
 	for rank, r := range f.replicas {
@@ -431,7 +438,7 @@ func TestBudgetAllowsOneDialASecond(t *testing.T) {
 	f.expectEqual("dial count", dialCount, 60+len(f.replicas))
 }
 
-func TestProbeSpendsTheBudgetAndSparesALoadedCluster(t *testing.T) {
+func TestProbeSpendsTheBudget(t *testing.T) {
 	f := newFixture(t)
 	f.caller.ReportFailure(f.replicas[0], errConnectionRefused)
 	for range 2 * len(f.replicas) {
@@ -439,8 +446,7 @@ func TestProbeSpendsTheBudgetAndSparesALoadedCluster(t *testing.T) {
 			t.Fatal("expected a probe of only the replica that has not failed")
 		}
 	}
-	f.caller.ReportFailure(f.replicas[2], calling.ErrDialDeclined)
-	if f.caller.SpendDial() || f.caller.SpendProbe(f.replicas[1]) {
-		t.Error("expected no dial after the probes, and no probe after a decline")
+	if f.caller.SpendDial() {
+		t.Error("expected no dial after the probes")
 	}
 }

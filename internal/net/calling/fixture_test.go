@@ -28,7 +28,7 @@ type replica struct {
 	id        schema.MemberID
 	site      string
 	behaviour behaviour
-	// dialErr, unless nil, fails dials. ErrDialDeclined fails only optional ones.
+	// dialErr, unless nil, fails dials.
 	dialErr error
 	// dropsDials leaves every dial pending.
 	dropsDials bool
@@ -47,8 +47,6 @@ type fixture struct {
 	replicas    []*replica
 	resultCount int
 	rejections  [][]calling.Failure[*replica]
-	// admitsLateDials limits ErrDialDeclined to the attempts whose Urgency is Ordinary.
-	admitsLateDials bool
 }
 
 func newFixture(t *testing.T) *fixture { return newSeededFixture(t, 1) }
@@ -80,8 +78,7 @@ func (f *fixture) sendAttempt(a *attempt) (cancel func()) {
 		if r.dropsDials {
 			return
 		}
-		mayBeDeclined := a.IsOptional && (a.Urgency == calling.Ordinary || !f.admitsLateDials)
-		if r.state != calling.Connected && r.dialErr != nil && (mayBeDeclined || !errors.Is(r.dialErr, calling.ErrDialDeclined)) {
+		if r.state != calling.Connected && r.dialErr != nil {
 			r.state = calling.Disconnected
 			f.finishAttempt(a, r.dialErr)
 			return

@@ -97,11 +97,6 @@ type replicaState[K comparable] struct {
 	// redundant calls as Overloaded: those concern the host's quota or the backlog, which other calls overtake.
 	retryState
 	readBackoff retryState
-	// The last ErrDialDeclined came at declinedAt and applies until declineEnd. IsSaturated says that it was an ErrSaturated.
-	declinedAt, declineEnd time.Duration
-	isSaturated            bool
-	// hedgeUrgency is that of the last attempt that could end in an ErrDialDeclined.
-	hedgeUrgency Urgency
 	// err is the failure at failedAt. A result clears it, and the penalty.
 	err                  error
 	failedAt, penaltyEnd time.Duration
@@ -169,7 +164,7 @@ func moveToFront[T any](values []T, index int) {
 	values[0] = moved
 }
 
-// GetPrimary returns the replica in use, which an optional attempt names: the most preferred of those whose
+// GetPrimary returns the replica in use: the most preferred of those whose
 // connections are most advanced. The Caller must have a replica.
 func (c *Caller[K]) GetPrimary() K { return c.getPrimary().Key }
 
@@ -213,8 +208,6 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 	}
 	var next retryState
 	switch {
-	case errors.Is(err, ErrDialDeclined):
-		r.declinedAt, r.declineEnd, r.isSaturated = now, now+c.drawDelay(faultPenalty/2), errors.Is(err, ErrSaturated)
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:

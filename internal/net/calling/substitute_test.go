@@ -41,7 +41,7 @@ func TestHostsOfAStoppedReplicaMoveOnceAndSpreadOut(t *testing.T) {
 
 func TestHostStaysWithTheReplicaThatAnswered(t *testing.T) {
 	f := newFixture(t)
-	f.replicas[0].behaviour, f.replicas[1].dialErr = ignoreAttempt, calling.ErrSaturated
+	f.replicas[0].behaviour, f.replicas[1].dialErr = ignoreAttempt, errConnectionRefused
 	f.runSyncs(10)
 	f.expectEqual("required attempt count", f.replicas[2].requiredCount, 9)
 	f.expectEqual("dial count", f.sumCounts().dialCount, 3)
@@ -50,15 +50,11 @@ func TestHostStaysWithTheReplicaThatAnswered(t *testing.T) {
 	f.expectEqual("rank after another replica's failure", f.getRank(f.replicas[2]), 0)
 }
 
-func TestHostReturnsToItsOwnSiteOnceThatHasCapacity(t *testing.T) {
+func TestHostReturnsToItsOwnSiteOnceThatIsReachable(t *testing.T) {
 	f := newFixture(t)
 	home := f.replicas[0]
 	home.dialErr = errConnectionRefused
 	f.runSyncs(1)
-	home.dialErr = calling.ErrSaturated
-	f.runSyncs(5)
-	f.expectEqual("attempt count while it is saturated", home.requiredCount+home.optionalCount, 0)
-	f.expectEqual("rank of the replica that a hedge names", f.getRank(f.caller.GetPrimary()), 1)
 	home.dialErr = nil
 	f.runSyncs(10)
 	f.expectBetween("required attempt count", home.requiredCount, 1, 10)

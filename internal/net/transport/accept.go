@@ -44,6 +44,8 @@ type inboundHandshake struct {
 	// The ClientHello sets one of peer and client.
 	peer   *peerConn
 	client *Conn
+	// relay is set if the client has a relay's ticket.
+	relay *relaySlots
 }
 
 func (s *Server) startHandshake(socket *socket) {
@@ -72,7 +74,13 @@ func (h *inboundHandshake) run(ctx context.Context) error {
 	}
 	h.socket.isLimited, h.socket.undeliveredLength = h.peer == nil, 0
 	if h.peer == nil {
-		h.client.tls, h.client.peerKey, h.client.releaseSlot = conn, getPeerKey(conn), h.release
+		h.client.tls, h.client.peerKey = conn, getPeerKey(conn)
+		if h.relay != nil {
+			if err := h.confirmRelay(); err != nil {
+				return err
+			}
+		}
+		h.client.releaseSlot = h.release
 		return s.startClient(h.client)
 	}
 	h.release()
@@ -103,7 +111,7 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 		if err != nil {
 			return nil, err
 		}
-		return config, cpu.acquireWorker(hello.Context(), source, h.socket)
+		return config, cpu.acquireWorker(hello.Context(), fairshare.PriorityConnection, source, h.socket)
 	case isOffered(alpnClient) && s.config.AcceptClient != nil:
 		return s.trust.Load().clientConfig, h.admitClient(hello, source)
 	default:
@@ -111,28 +119,22 @@ func (h *inboundHandshake) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config
 	}
 }
 
-// admitClient returns once a client's handshake has a slot and a worker. It declines a Hedge before any computation.
+// admitClient returns once a client's handshake has a slot and a worker.
 func (h *inboundHandshake) admitClient(hello *tls.ClientHelloInfo, source string) error {
 	s, ctx := h.server, hello.Context()
-	hedge, isHedge := parseHedge(hello.SupportedProtos)
-	if isHedge && s.DeclinesHedge(hedge) {
-		h.socket.reset() // four packets fewer than an alert
-		return errors.New("replica is loaded and declines a hedge")
-	}
-	if isHedge && s.mayDecline(hedge) { // A queue of handshakes is load too.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxDeliveryDelay)
-		defer cancel()
-	}
 	client := &Conn{server: s, socket: h.socket, source: source, account: source, cancelHandshake: h.cancel, isReaderBusy: true}
 	client.acceptsCompression = slices.Contains(hello.SupportedProtos, alpnCompression)
 	client.stateVersion = parseStateVersion(hello.SupportedProtos)
+	if h.relay = s.admitRelayTicket(hello.SupportedProtos); h.relay != nil {
+		h.client, h.release = client, h.relay.handshakes.Add(h.socket.RemoteAddr(), maxRelayHandshakes, h.cancel)
+		return s.admission.clientCPU.acquireWorker(ctx, fairshare.PriorityQuery, h.relay.key.String(), h.socket)
+	}
 	release := s.admission.clients.TryAdd(h.socket.RemoteAddr(), s.admission.maxClients, client.evict)
 	if release == nil {
 		return fmt.Errorf("replica has its maximum of %d client connections", s.admission.maxClients)
 	}
 	h.client, h.release = client, release
-	return s.admission.clientCPU.acquireWorker(ctx, source, h.socket)
+	return s.admission.clientCPU.acquireWorker(ctx, fairshare.PriorityConnection, source, h.socket)
 }
 
 // startClient moves an authenticated client's socket to the poller.

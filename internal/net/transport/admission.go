@@ -3,11 +3,11 @@ package transport
 import (
 	"math"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/httpserver"
+	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -24,22 +24,21 @@ const (
 // arrived, so that no number of clients can delay a peer's handshake. Each bound is divided among
 // source addresses.
 type admission struct {
-	isBacklogged atomic.Bool
 	// unidentified holds the connections whose ClientHello has not arrived.
 	unidentified fairshare.Connections
 	// unticketedPeers holds the peer handshakes without a valid ticket, as when this replica has missed
 	// the dialer's key rotation.
 	unticketedPeers fairshare.Connections
-	spentTickets    spentTickets
-	// clients includes those that are still in their handshake.
+	spentTickets    spentTickets[schema.MemberID]
+	relays          relayAdmission
+	// clients includes those that are still in their handshake, and no granted relay.
 	clients    fairshare.Connections
 	maxClients int
 	// unidentifiedReserve is the capacity of unidentified while every client slot is in use.
 	unidentifiedReserve int
 	// peerCPU runs the handshakes of peers, and clientCPU the handshakes and reads of clients.
 	peerCPU, clientCPU *workerPool
-	// output measures the delivery of writes, and syncs the time from a sync's arrival to its reply.
-	output, syncs congestionMeter
+	output             congestionMeter
 }
 
 func newAdmission(maxClients int) *admission {

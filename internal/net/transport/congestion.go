@@ -18,15 +18,9 @@ const (
 	minSampleCount = 32
 	// A sample is late if TCP has not delivered it maxDeliveryDelay after it was queued, which allows for a delayed ACK.
 	maxDeliveryDelay = 400 * time.Millisecond
-	// staleDelay is the latency above which consecutive syncs cannot keep a resolver fresh.
-	staleDelay = 2500 * time.Millisecond
 	// A late sample makes the server congested for congestionDuration if most that count are late.
 	congestionDuration = 2 * time.Second
 )
-
-// MaxLateHedgeLatency is the latency up to which a Server admits a late sync. A paced resolver hedges after 1.45 s,
-// with as much left. So the reply is in time, and admission ends before the whole fleet hedges.
-const MaxLateHedgeLatency = 1200 * time.Millisecond
 
 // A congestionMeter samples the delivery of the writes to all clients.
 type congestionMeter struct {
@@ -35,8 +29,7 @@ type congestionMeter struct {
 	// writtenKeys holds the keys of this period, and previousKeyCount counts those of the last.
 	writtenKeys      map[string]bool
 	previousKeyCount int
-	// late judges each sample by the meter's usual limit, slow by MaxLateHedgeLatency, and stale by staleDelay.
-	late, slow, stale sampleWindow
+	late             sampleWindow
 }
 
 // A sampleWindow says whether most recent samples have exceeded one limit.
@@ -61,34 +54,6 @@ func (c *Conn) EnableSampling(key string) {
 	c.samplingKey = key
 }
 
-// StartSync records the arrival of a sync. It is late unless FinishSync follows within twice maxDeliveryDelay,
-// which is about how long a resolver waits before it hedges a refresh.
-func (c *Conn) StartSync() {
-	c.mutex.Lock()
-	key := c.samplingKey
-	c.mutex.Unlock()
-	meter, finishedCount, discardedCount := &c.server.admission.syncs, c.finishedSyncCount.Load(), c.discardedSyncCount.Load()
-	if key == "" || !meter.isSampleDue(key) {
-		return
-	}
-	scheduleSample := func(window *sampleWindow, limit time.Duration) {
-		time.AfterFunc(limit, func() {
-			if c.discardedSyncCount.Load() == discardedCount {
-				window.recordSample(key, c.finishedSyncCount.Load() == finishedCount)
-			}
-		})
-	}
-	scheduleSample(&meter.late, 2*maxDeliveryDelay)
-	scheduleSample(&meter.slow, MaxLateHedgeLatency)
-	scheduleSample(&meter.stale, staleDelay)
-}
-
-// DiscardSync records that a sync was a declined Hedge. If it counted as late, each decline would cause further ones.
-func (c *Conn) DiscardSync() { c.discardedSyncCount.Add(1) }
-
-// FinishSync records that a sync has been served.
-func (c *Conn) FinishSync() { c.finishedSyncCount.Add(1) }
-
 // recordWrite takes a write to socket that has waited for queueDelay. It ignores an empty key.
 func (m *congestionMeter) recordWrite(key string, socket controller, queueDelay time.Duration) {
 	if key == "" || !m.isSampleDue(key) {
@@ -98,16 +63,11 @@ func (m *congestionMeter) recordWrite(key string, socket controller, queueDelay 
 	if !ok {
 		return
 	}
-	scheduleSample := func(window *sampleWindow, limit time.Duration) {
-		time.AfterFunc(limit-queueDelay, func() {
-			if after, ok := readTCPState(socket); ok {
-				window.recordSample(key, queueDelay > limit || after.deliveredCount < before.deliveredCount+before.queuedCount)
-			}
-		})
-	}
-	scheduleSample(&m.late, maxDeliveryDelay)
-	scheduleSample(&m.slow, MaxLateHedgeLatency)
-	scheduleSample(&m.stale, staleDelay)
+	time.AfterFunc(maxDeliveryDelay-queueDelay, func() {
+		if after, ok := readTCPState(socket); ok {
+			m.late.recordSample(key, queueDelay > maxDeliveryDelay || after.deliveredCount < before.deliveredCount+before.queuedCount)
+		}
+	})
 }
 
 func (m *congestionMeter) isSampleDue(key string) bool {

@@ -11,7 +11,6 @@ import (
 func TestOnlyUndeliveredOutputIsCongestion(t *testing.T) {
 	t.Parallel()
 	n, service := newEchoNode(t)
-	n.config.minDecliningClientCount = 1
 	startNodes(n)
 	reply := make([]byte, 1<<20)
 	sendReply := func(key ed25519.PrivateKey, isEnrolled bool) *ReplicaConn {
@@ -40,6 +39,4 @@ func TestOnlyUndeliveredOutputIsCongestion(t *testing.T) {
 		sendReply(generateKey(), true)
 		return n.IsCongested()
 	})
-	n.expectDecline(Hedge{IsSync: true}, true)
-	waitUntil(t, "overdue hedges are declined", func() bool { return n.DeclinesHedge(Hedge{IsSync: true, IsOverdue: true}) })
 }

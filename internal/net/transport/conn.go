@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -31,8 +30,6 @@ type Conn struct {
 	// source is the result of fairshare.GetSource.
 	source             string
 	releaseSlot        func()
-	finishedSyncCount  atomic.Uint32
-	discardedSyncCount atomic.Uint32
 	acceptsCompression bool
 	// stateVersion is the latest that the client implements.
 	stateVersion uint16

@@ -6,7 +6,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"syscall"
+
+	"github.com/lomafreight/septet/schema"
 )
 
 // ErrHandshakeRefused reports a server that accepted the TCP connection and rejected the handshake.
@@ -16,7 +17,7 @@ var ErrHandshakeRefused = errors.New("refused the handshake (it has too many cli
 // anonymously. It accepts any replica key and reads no wall clock: the caller must check PeerKey
 // against its epoch chain. The context bounds only the dial and the handshake.
 func (d Dialer) Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*ReplicaConn, error) {
-	return d.DialHedge(ctx, address, hostKey, nil)
+	return d.dialClient(ctx, address, hostKey)
 }
 
 // Dial is Dialer.Dial with the default Dialer.
@@ -24,8 +25,12 @@ func Dial(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*Rep
 	return Dialer(nil).Dial(ctx, address, hostKey)
 }
 
-// DialHedge is Dial, except that a loaded server declines a hedge that is not nil, with ErrHandshakeRefused.
-func (d Dialer) DialHedge(ctx context.Context, address string, hostKey ed25519.PrivateKey, hedge *Hedge) (*ReplicaConn, error) {
+// DialAsRelay is Dial with a ticket for the slots that the replicas of genesis reserve for a granted relay.
+func (d Dialer) DialAsRelay(ctx context.Context, address string, hostKey ed25519.PrivateKey, genesis schema.Hash) (*ReplicaConn, error) {
+	return d.dialClient(ctx, address, hostKey, createRelayTicket(genesis, hostKey))
+}
+
+func (d Dialer) dialClient(ctx context.Context, address string, hostKey ed25519.PrivateKey, tickets ...string) (*ReplicaConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeouts.clientHandshake)
 	defer cancel()
 	tcp, err := d.DialTCP(ctx, address)
@@ -34,10 +39,7 @@ func (d Dialer) DialHedge(ctx context.Context, address string, hostKey ed25519.P
 	}
 	socket := &socket{Conn: tcp}
 	config := newTLSConfig(alpnClient, nil, checkOptionalCertificate)
-	config.NextProtos = append(config.NextProtos, alpnCompression, alpnStateVersion)
-	if hedge != nil {
-		config.NextProtos = append(config.NextProtos, hedge.listProtocols()...)
-	}
+	config.NextProtos = append(append(config.NextProtos, alpnCompression, alpnStateVersion), tickets...)
 	if hostKey != nil {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return wrapHostKey(hostKey)
@@ -46,7 +48,7 @@ func (d Dialer) DialHedge(ctx context.Context, address string, hostKey ed25519.P
 	conn := tls.Client(socket, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.abort()
-		if isRejection(err) || hedge != nil && errors.Is(err, syscall.ECONNRESET) {
+		if isRejection(err) {
 			return nil, fmt.Errorf("%s %w: %w", address, ErrHandshakeRefused, err)
 		}
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)

@@ -15,6 +15,6 @@
 // Invariants: no session is resumed; no normal connection outlives either certificate; no peer
 // connection survives an Update that retires the peer's key; sending never blocks; every queue,
 // and the number of connections and handshakes, is bounded; no source address can take the
-// slots of a member or of another source; replacing a live connection loses no message; and
+// slots of a member, a granted relay or another source; replacing a live connection loses no message; and
 // a peer's messages on one lane are never reordered, also across its restarts.
 package transport

@@ -24,7 +24,7 @@ func TestUnauthenticatedHandshakesDoNotBlockAPeer(t *testing.T) {
 	waitForChannels(acceptor, member, protocol.ChannelRecovery)
 	for range acceptor.admission.clientCPU.maxWorkerCount {
 		holder := new(socket)
-		testutil.RequireNoError(t, acceptor.admission.clientCPU.acquireWorker(t.Context(), "", holder))
+		testutil.RequireNoError(t, acceptor.admission.clientCPU.acquireWorker(t.Context(), 0, "", holder))
 		defer holder.runBeforeWrite()
 	}
 	trust, genesis := member.trust.Load(), member.config.Genesis

@@ -35,8 +35,6 @@ type remote struct {
 
 	inboundHandshakes fairshare.Connections
 	deliveryOrders    [laneCount]deliveryOrder
-	// heardAt is the time of the last heartbeat, or nil.
-	heardAt atomic.Pointer[time.Time]
 }
 
 func (s *Server) startRemote(id schema.MemberID) *remote {
@@ -171,7 +169,6 @@ func (l *link) serveOutbound(conn *peerConn) {
 	conn.serve(func() error {
 		l.remote.server.reportChannel(l.remote.id)
 		for {
-			l.remote.heardAt.Store(new(time.Now()))
 			if err := conn.readAnnouncement(); err != nil {
 				return err
 			}

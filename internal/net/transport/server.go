@@ -48,6 +48,8 @@ type Config struct {
 	OnCertificate func(peer schema.MemberID, certificate *x509.Certificate)
 	// AcceptClient returns the handlers of a new client connection. If nil, clients are refused.
 	AcceptClient func(conn *Conn) Handlers
+	// IsRelay reports whether key is that of a granted relay, whose connections MaxClients does not cover.
+	IsRelay func(key schema.PublicKey) bool
 	// MaxClients bounds the client connections. It is lowered to fit the process's file limit.
 	MaxClients int
 	// Now is the wall clock against which transport certificates are checked. It defaults to time.Now.
@@ -57,8 +59,7 @@ type Config struct {
 	// Logger defaults to none.
 	Logger *slog.Logger
 
-	timeouts                timeouts
-	minDecliningClientCount int
+	timeouts timeouts
 }
 
 type timeouts struct {
@@ -128,7 +129,6 @@ type Server struct {
 // Unless it returns an error, the Server owns listener, whose connections must implement syscall.Conn.
 func Serve(listener net.Listener, config Config, directory Directory) (*Server, error) {
 	config.timeouts = cmp.Or(config.timeouts, defaultTimeouts)
-	config.minDecliningClientCount = cmp.Or(config.minDecliningClientCount, minDecliningClientCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now

@@ -3,7 +3,7 @@ package transport
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/hex"
+	"encoding/base64"
 	"slices"
 	"strings"
 	"sync"
@@ -12,7 +12,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// alpnTicketPrefix starts an ALPN protocol that is never selected. A handshakeTicket in hex follows.
+// alpnTicketPrefix starts an ALPN protocol that is never selected. A handshakeTicket in base64 follows.
 const alpnTicketPrefix = "septet-ticket/"
 
 // A handshakeTicket in a ClientHello gets the handshake its member's share of the acceptor, before any key
@@ -23,34 +23,34 @@ type handshakeTicket struct {
 	signature schema.Signature
 }
 
-// maxSpentTickets is the number of each member's latest tickets that an acceptor remembers.
+// maxSpentTickets is the number of each dialer's latest tickets that an acceptor remembers.
 const maxSpentTickets = 4096
 
 // spentTickets holds the nonces of valid tickets, oldest first. Its zero value is ready to use.
-type spentTickets struct {
+type spentTickets[K comparable] struct {
 	mutex    sync.Mutex
-	byDialer map[schema.MemberID][]schema.Hash
+	byDialer map[K][]schema.Hash
 }
 
 // spendTicket reports whether this is the first use of a valid ticket.
-func (s *spentTickets) spendTicket(ticket *handshakeTicket) bool {
+func (s *spentTickets[K]) spendTicket(dialer K, nonce schema.Hash) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	nonces := s.byDialer[ticket.dialer]
-	if slices.Contains(nonces, ticket.nonce) {
+	nonces := s.byDialer[dialer]
+	if slices.Contains(nonces, nonce) {
 		return false
 	}
 	if s.byDialer == nil {
-		s.byDialer = map[schema.MemberID][]schema.Hash{}
+		s.byDialer = map[K][]schema.Hash{}
 	}
-	s.byDialer[ticket.dialer] = append(nonces[max(len(nonces)+1-maxSpentTickets, 0):], ticket.nonce)
+	s.byDialer[dialer] = append(nonces[max(len(nonces)+1-maxSpentTickets, 0):], nonce)
 	return true
 }
 
 // admitTicket returns the peer whose share of the handshakes protocols selects, or nil.
 func (s *Server) admitTicket(protocols []string) *remote {
 	ticket := s.trust.Load().verifyTicket(s.config.Genesis, protocols)
-	if ticket == nil || !s.admission.spentTickets.spendTicket(ticket) {
+	if ticket == nil || !s.admission.spentTickets.spendTicket(ticket.dialer, ticket.nonce) {
 		return nil
 	}
 	return s.getRemote(ticket.dialer)
@@ -69,21 +69,35 @@ func buildTicketMessage(genesis schema.Hash, acceptor schema.MemberID, nonce sch
 
 // createTicket returns the ALPN protocol that this replica offers to acceptor.
 func (t *trustStore) createTicket(genesis schema.Hash, acceptor schema.MemberID) string {
-	ticket := &handshakeTicket{dialer: t.Self}
-	_, _ = rand.Read(ticket.nonce[:]) // It never fails.
+	ticket := &handshakeTicket{dialer: t.Self, nonce: drawTicketNonce()}
 	ticket.signature = schema.Sign(t.SigningKey, buildTicketMessage(genesis, acceptor, ticket.nonce))
-	return alpnTicketPrefix + hex.EncodeToString(wire.Marshal(ticket))
+	return encodeTicket(alpnTicketPrefix, ticket)
+}
+
+func drawTicketNonce() (nonce schema.Hash) {
+	_, _ = rand.Read(nonce[:]) // It never fails.
+	return nonce
+}
+
+func encodeTicket(prefix string, ticket wire.Message) string {
+	return prefix + base64.RawURLEncoding.EncodeToString(wire.Marshal(ticket))
+}
+
+// findTicket decodes the first of protocols that has prefix into ticket, and reports whether it could.
+func findTicket(protocols []string, prefix string, ticket wire.Message) bool {
+	for _, protocol := range protocols {
+		if text, found := strings.CutPrefix(protocol, prefix); found {
+			encoded, err := base64.RawURLEncoding.DecodeString(text)
+			return err == nil && wire.Unmarshal(encoded, ticket) == nil
+		}
+	}
+	return false
 }
 
 // verifyTicket returns the first ticket among protocols if a peer has signed it, or nil.
 func (t *trustStore) verifyTicket(genesis schema.Hash, protocols []string) *handshakeTicket {
-	index := slices.IndexFunc(protocols, func(protocol string) bool { return strings.HasPrefix(protocol, alpnTicketPrefix) })
-	if index < 0 {
-		return nil
-	}
 	var ticket handshakeTicket
-	encoded, err := hex.DecodeString(strings.TrimPrefix(protocols[index], alpnTicketPrefix))
-	if err != nil || wire.Unmarshal(encoded, &ticket) != nil {
+	if !findTicket(protocols, alpnTicketPrefix, &ticket) {
 		return nil
 	}
 	peer := t.getPeer(ticket.dialer)

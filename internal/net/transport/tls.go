@@ -188,14 +188,6 @@ func (s *socket) runBeforeWrite() {
 	}
 }
 
-// reset closes the socket with a TCP reset.
-func (s *socket) reset() {
-	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
-		_ = tcp.SetLinger(0) // fails only on a closed socket
-	}
-	s.abort()
-}
-
 // Setting a deadline fails only on a closed socket, which the next read or write reports.
 
 func (s *socket) setReadTimeout(timeout time.Duration)  { _ = s.SetReadDeadline(getDeadline(timeout)) }

@@ -50,11 +50,11 @@ func (p *workerPool) runJobs() {
 	p.mutex.Unlock()
 }
 
-// acquireWorker lets a handshake from source compute in place of a worker, until the next write to s. That
+// acquireWorker lets a handshake of account compute in place of a worker, until the next write to s. That
 // write sends the server's flight, so a worker never waits for the network.
-func (p *workerPool) acquireWorker(ctx context.Context, source string, s *socket) error {
+func (p *workerPool) acquireWorker(ctx context.Context, priority fairshare.Priority, account string, s *socket) error {
 	started, finished := make(chan struct{}), make(chan struct{})
-	p.pushJob(fairshare.PriorityConnection, source, func() int64 {
+	p.pushJob(priority, account, func() int64 {
 		start := time.Now()
 		select {
 		case started <- struct{}{}:

@@ -179,6 +179,12 @@ func (n *Node) Chain() *verify.Chain { return n.chain }
 // CommittedView returns the state at the committed head.
 func (n *Node) CommittedView() *state.View { return n.committer.GetView() }
 
+// IsRelay reports whether key is that of a granted relay. It is safe for concurrent use.
+func (n *Node) IsRelay(key schema.PublicKey) bool {
+	_, isRelay := n.executor.GetView().FindRelay(key)
+	return isRelay
+}
+
 // WallTime returns the replica's clock. It is safe for concurrent use.
 func (n *Node) WallTime() time.Time { return n.scheduler.WallTime() }
 

@@ -266,7 +266,7 @@ func (r *Report) WriteText(w io.Writer) {
 	if r.Hostile.Sent > 0 {
 		fmt.Fprintln(w, "hostile hosts:", &r.Hostile)
 	}
-	fmt.Fprintf(w, "generator: %.1f s of CPU, %d submits, %d hedges, %d probes, %d dials (%d declined)\n", r.CPUSeconds, r.Submits, r.Hedges, r.Probes, r.Dials, r.DeclinedDials)
+	fmt.Fprintf(w, "generator: %.1f s of CPU, %d submits, %d hedges, %d probes, %d dials\n", r.CPUSeconds, r.Submits, r.Hedges, r.Probes, r.Dials)
 	for _, message := range slices.Concat(r.Errors, r.LookupErrors) {
 		fmt.Fprintln(w, "error:", message)
 	}
@@ -297,7 +297,6 @@ func toMilliseconds(duration time.Duration) float64 {
 // addStats adds factor times stats to sum.
 func addStats(sum *blocking.Stats, stats blocking.Stats, factor int64) {
 	sum.Dials += factor * stats.Dials
-	sum.DeclinedDials += factor * stats.DeclinedDials
 	sum.Submits += factor * stats.Submits
 	sum.Hedges += factor * stats.Hedges
 	sum.Probes += factor * stats.Probes

@@ -15,7 +15,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
@@ -52,7 +51,7 @@ func (h *Host) Run(start func(done func(error))) {
 
 type refusingNetwork struct{ clock *sched.Virtual }
 
-func (n refusingNetwork) Dial(_ string, _ ed25519.PrivateKey, _ *transport.Hedge, handler peers.Handler) peers.Socket {
+func (n refusingNetwork) Dial(_ string, _ ed25519.PrivateKey, handler peers.Handler) peers.Socket {
 	n.clock.After(time.Millisecond, func() { handler.HandleClose(errors.New("connection refused")) })
 	return refusedSocket{}
 }

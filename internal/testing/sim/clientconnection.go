@@ -10,7 +10,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -72,7 +71,7 @@ type clientConnection struct {
 }
 
 // Dial implements peers.Network. It draws among the twins that share an address.
-func (p clientProcess) Dial(address string, hostKey ed25519.PrivateKey, _ *transport.Hedge, handler peers.Handler) peers.Socket {
+func (p clientProcess) Dial(address string, hostKey ed25519.PrivateKey, handler peers.Handler) peers.Socket {
 	cluster := p.client.cluster
 	if index := slices.IndexFunc(cluster.Relays, func(r *Relay) bool { return r.Address == address }); index >= 0 {
 		to := cluster.Relays[index]

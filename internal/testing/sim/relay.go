@@ -131,8 +131,6 @@ func (c relayConn) PeerKey() schema.PublicKey              { return c.key }
 func (c relayConn) GetAccount() string                     { return c.key.String() }
 func (relayConn) CheckStateVersion(uint16) *schema.Refusal { return nil }
 func (relayConn) EnableSampling(string)                    {}
-func (relayConn) DiscardSync()                             {}
-func (relayConn) FinishSync()                              {}
 
 func (c relayConn) SendWithPriority(payload []byte, _ fairshare.Priority) error {
 	c.send(payload)
