@@ -21,6 +21,12 @@ func TestMultiplyBaseAllMatchesLibrary(t *testing.T) {
 	}
 }
 
+func BenchmarkMultiplyBase(b *testing.B) {
+	for scalar := generateScalars(100)[99]; b.Loop(); {
+		new(Point).MultiplyBase(scalar)
+	}
+}
+
 func BenchmarkMultiplyBaseAll(b *testing.B) {
 	scalars := make([]edwards25519.Scalar, 64)
 	for b.Loop() {
