@@ -26,7 +26,7 @@ maintainer_name=${DEBFULLNAME:-$(git log -1 --format=%an 2>/dev/null || id -un)}
 maintainer_email=${DEBEMAIL:-$(git log -1 --format=%ae 2>/dev/null || echo "$(id -un)@$(uname -n)")}
 
 # build_binary OS ARCH builds that platform's binary once, and prints its path. The binary uses its vector code only
-# on a processor with AVX-512.
+# on a processor that has the instructions.
 build_binary() {
 	local path=$work_directory/septet-$1-$2
 	[[ -e $path ]] || CGO_ENABLED=0 GOEXPERIMENT=simd GOOS=$1 GOARCH=$2 go build -trimpath -buildvcs=false -o "$path" \

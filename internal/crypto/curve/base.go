@@ -51,17 +51,6 @@ func (c *coordinateColumn) store(index int, element *fp.Elt) {
 	}
 }
 
-// load sets the coordinates of entry to those of the multiple at index. It reads the whole row.
-func (r *baseRow) load(entry *addend, index int) {
-	var masks [rowLength]uint64
-	for j := range masks {
-		masks[j] = uint64((int64(j^index) - 1) >> 63) // all ones only if j equals index
-	}
-	r.yPlusX.load(&entry.yPlusX, &masks)
-	r.yMinusX.load(&entry.yMinusX, &masks)
-	r.t2D.load(&entry.t2D, &masks)
-}
-
 // load sets element to the one entry whose mask is all ones. It reads every entry, four per
 // iteration after the first.
 func (c *coordinateColumn) load(element *fp.Elt, masks *[rowLength]uint64) {
@@ -85,17 +74,19 @@ func (p *Point) MultiplyBase(scalar *edwards25519.Scalar) *Point {
 	workcount.Add(workcount.BaseMultiplication, 1)
 	digits, table := newScalarBits(scalar), getBaseTable()
 	entry := addend{z2: one, isScaled: true}
+	var masks [rowLength]uint64
 	var sum completedPoint
 	*p = identity
 	for i := range table {
 		digit := digits.getSignedDigit(i, baseWidth)
 		signMask := digit >> (bits.UintSize - 1)
 		magnitude, isNegative := (digit^signMask)-signMask, uint(signMask&1)
-		if hasVectors {
-			table[i].loadWithVectors(&entry, magnitude)
-		} else {
-			table[i].load(&entry, magnitude)
+		for j := range masks {
+			masks[j] = uint64((int64(j^magnitude) - 1) >> 63) // all ones only if j equals magnitude
 		}
+		table[i].yPlusX.load(&entry.yPlusX, &masks)
+		table[i].yMinusX.load(&entry.yMinusX, &masks)
+		table[i].t2D.load(&entry.t2D, &masks)
 		// These are the two exchanges with which add subtracts, without its branch.
 		fp.Cswap(&entry.yPlusX, &entry.yMinusX, isNegative)
 		sum.add(p, &entry, false)
@@ -105,7 +96,7 @@ func (p *Point) MultiplyBase(scalar *edwards25519.Scalar) *Point {
 	return p
 }
 
-// MultiplyBaseAll is MultiplyBase for each scalar. With AVX-512, eight take about as long as three.
+// MultiplyBaseAll is MultiplyBase for each scalar. With vector code, that is about twice as fast.
 func MultiplyBaseAll(scalars []edwards25519.Scalar) []Point {
 	products := make([]Point, len(scalars))
 	for start := 0; start < len(scalars); start += laneCount {

@@ -4,160 +4,155 @@ package curve
 
 import (
 	"encoding/binary"
-	"math"
 	"simd/archsimd"
-	"sync"
 
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
-// Go's simd package has no 52-bit integer product, and no 512-bit one of 32 bits. So this field uses the exact
-// integer arithmetic of doubles. See journal/vector-code.md.
+// This is field arithmetic on four elements at once, with the 32-bit products of AVX2. See journal/vector-code.md.
 //
 // While the vector registers are in use, an SSE instruction can cost hundreds of cycles. The compiler emits those
-// for scalar floats and for copies of arrays, so these functions have neither.
+// for copies of arrays and for the count of ShiftAllRight, so this code has neither.
 
-const laneCount, limbCount = 8, 12
+const laneCount, limbCount = 4, 10
 
-// limbOffsets has the least significant bit of each limb, which is 21.25 times its index, rounded up.
-var limbOffsets = [limbCount + 1]uint64{0, 22, 43, 64, 85, 107, 128, 149, 170, 192, 213, 234, 255}
+// limbOffsets has the least significant bit of each limb, which is 25.5 times its index, rounded up.
+var limbOffsets = [limbCount + 1]uint{0, 26, 51, 77, 102, 128, 153, 179, 204, 230, 255}
 
-// A laneElement holds one field element in each lane, as the sum of its limbs. Limb i is a multiple of 2^limbOffsets[i].
-// The element has magnitude m if each limb's absolute value is at most 1.02·m·2^(limbOffsets[i+1]-1). So a sum has
-// at most the sum of its terms' magnitudes. No value is subnormal, so each operation takes constant time.
-type laneElement [limbCount]archsimd.Float64x8
+func getLimbWidth(index int) uint { return limbOffsets[index+1] - limbOffsets[index] }
 
-// laneConstants has each constant in all lanes.
-type laneConstants struct {
-	// Adding and subtracting rounders[i] rounds to a multiple of 2^limbOffsets[i+1].
-	rounders [limbCount][laneCount]float64
-	// units[i] is 2^limbOffsets[i].
-	units, inverseUnits [limbCount][laneCount]float64
-	// wrap is 19·2^-255, which is 1 in the field.
-	wrap [laneCount]float64
-}
+// A laneElement holds one field element in each lane. It has magnitude m if each limb is at most 1.01·m times 2 to the
+// power of its width. So a sum has the sum of its terms' magnitudes.
+type laneElement [limbCount]archsimd.Uint64x4
 
-var getLaneConstants = sync.OnceValue(func() *laneConstants {
-	c := new(laneConstants)
-	for lane := range laneCount {
-		for i := range limbCount {
-			c.rounders[i][lane] = math.Ldexp(3, 51+int(limbOffsets[i+1]))
-			c.units[i][lane], c.inverseUnits[i][lane] = math.Ldexp(1, int(limbOffsets[i])), math.Ldexp(1, -int(limbOffsets[i]))
-		}
-		c.wrap[lane] = math.Ldexp(19, -255)
-	}
-	return c
-})
-
-// carry moves the bits of low that belong to the next limb into high.
-func carry(low, high archsimd.Float64x8, rounder *[laneCount]float64) (archsimd.Float64x8, archsimd.Float64x8) {
-	r := archsimd.LoadFloat64x8(rounder)
-	excess := low.Add(r).Sub(r)
-	return low.Sub(excess), high.Add(excess)
-}
-
-// A laneMultiplier has the scratch memory of a product. It must be aligned to cache lines.
+// A laneMultiplier holds constants and scratch memory. Call init before its other methods.
 type laneMultiplier struct {
-	// factor has limb i at index limbCount+i, and times the wrap at index i.
-	factor        [2 * limbCount]archsimd.Float64x8
-	columns, zero laneElement
+	// plain has limb j of a factor at index 9+j, and 19 times it at index j-1, since 2^255 is 19 in the field.
+	// In doubled the odd limbs count twice, as they do in a product with another odd limb.
+	plain, doubled [2*limbCount - 1]archsimd.Uint64x4
+	// widths and masks are those of an even and of an odd limb.
+	widths, masks  [2]archsimd.Uint64x4
+	nineteen, four archsimd.Uint64x4
+	// twoPrimes is 0 in the field. It has magnitude 2, and no limb below that of an element of magnitude 1.
+	twoPrimes laneElement
 }
 
-// multiply sets h to f·g with magnitude 1. It may alias both. Their magnitudes must have a product of at most 8,
-// so that no sum exceeds 53 bits.
-func (m *laneMultiplier) multiply(c *laneConstants, h, f, g *laneElement) {
-	wrap := archsimd.LoadFloat64x8(&c.wrap)
-	y := &m.factor
-	for i := range limbCount {
-		y[i], y[limbCount+i] = g[i].Mul(wrap), g[i]
+func (m *laneMultiplier) init() {
+	for parity := range 2 {
+		m.widths[parity], m.masks[parity] = archsimd.BroadcastUint64x4(uint64(getLimbWidth(parity))), archsimd.BroadcastUint64x4(1<<getLimbWidth(parity)-1)
 	}
-	m.columns.setProducts((*[6]archsimd.Float64x8)(f[:6]), (*[17]archsimd.Float64x8)(y[7:]), &m.zero)
-	m.columns.setProducts((*[6]archsimd.Float64x8)(f[6:]), (*[17]archsimd.Float64x8)(y[1:]), &m.columns)
-	s := &m.columns
-	h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11 := s[0], s[1], s[2], s[3], s[4], s[5], s[6], s[7], s[8], s[9], s[10], s[11]
-	// Three chains of carries run side by side, and each ends in the first two limbs of the next.
-	r := &c.rounders
-	h0, h1 = carry(h0, h1, &r[0])
-	h4, h5 = carry(h4, h5, &r[4])
-	h8, h9 = carry(h8, h9, &r[8])
-	h1, h2 = carry(h1, h2, &r[1])
-	h5, h6 = carry(h5, h6, &r[5])
-	h9, h10 = carry(h9, h10, &r[9])
-	h2, h3 = carry(h2, h3, &r[2])
-	h6, h7 = carry(h6, h7, &r[6])
-	h10, h11 = carry(h10, h11, &r[10])
-	h3, h4 = carry(h3, h4, &r[3])
-	h7, h8 = carry(h7, h8, &r[7])
-	top := archsimd.LoadFloat64x8(&r[11])
-	excess := h11.Add(top).Sub(top)
-	h11, h0 = h11.Sub(excess), excess.MulAdd(wrap, h0)
-	h0, h1 = carry(h0, h1, &r[0])
-	h4, h5 = carry(h4, h5, &r[4])
-	h8, h9 = carry(h8, h9, &r[8])
-	h[0], h[1], h[2], h[3], h[4], h[5], h[6], h[7], h[8], h[9], h[10], h[11] = h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, h10, h11
+	for i := range m.twoPrimes {
+		m.twoPrimes[i] = m.masks[i%2].Add(m.masks[i%2])
+	}
+	m.twoPrimes[0], m.nineteen, m.four = archsimd.BroadcastUint64x4(2*(1<<26-19)), archsimd.BroadcastUint64x4(19), archsimd.BroadcastUint64x4(4)
 }
 
-// store writes each lane of h, whose magnitude must be 1, to the element that getElement returns for it.
-func (h *laneElement) store(c *laneConstants, count int, getElement func(lane int) *fp.Elt) {
-	// Adding 2^255 - 19 makes the value positive.
-	excess := archsimd.BroadcastInt64x8(-19)
-	var word archsimd.Int64x8
-	var words [laneCount]int64
-	for i := range limbCount {
-		limb := h[i].Mul(archsimd.LoadFloat64x8(&c.inverseUnits[i])).ConvertToInt64().Add(excess)
-		width := archsimd.BroadcastInt64x8(int64(limbOffsets[i+1] - limbOffsets[i]))
+func (m *laneMultiplier) splitLimb(sum archsimd.Uint64x4, parity int) (limb, carry archsimd.Uint64x4) {
+	return sum.And(m.masks[parity]), sum.ShiftRight(m.widths[parity])
+}
+
+// mul multiplies the lower halves of the lanes.
+func mul(x *archsimd.Uint64x4, y archsimd.Uint32x8) archsimd.Uint64x4 {
+	return x.AsUint32x8().MulEvenWiden(y)
+}
+
+// multiply sets h to f·g with magnitude 1. It may alias both, whose magnitudes must be at most 3, so that
+// no factor exceeds 32 bits and no sum 64. The upper halves of the lanes of f are ignored.
+//
+// The columns are unrolled because the compiler spills the vectors that a loop carries.
+func (m *laneMultiplier) multiply(h, f, g *laneElement) {
+	p, d, nineteen := &m.plain, &m.doubled, m.nineteen.AsUint32x8()
+	p[9], d[9] = g[0], g[0]
+	var x, y archsimd.Uint64x4
+	x, y = g[1], mul(&g[1], nineteen)
+	p[10], p[0], d[10], d[0] = x, y, x.Add(x), y.Add(y)
+	x, y = g[2], mul(&g[2], nineteen)
+	p[11], p[1], d[11], d[1] = x, y, x, y
+	x, y = g[3], mul(&g[3], nineteen)
+	p[12], p[2], d[12], d[2] = x, y, x.Add(x), y.Add(y)
+	x, y = g[4], mul(&g[4], nineteen)
+	p[13], p[3], d[13], d[3] = x, y, x, y
+	x, y = g[5], mul(&g[5], nineteen)
+	p[14], p[4], d[14], d[4] = x, y, x.Add(x), y.Add(y)
+	x, y = g[6], mul(&g[6], nineteen)
+	p[15], p[5], d[15], d[5] = x, y, x, y
+	x, y = g[7], mul(&g[7], nineteen)
+	p[16], p[6], d[16], d[6] = x, y, x.Add(x), y.Add(y)
+	x, y = g[8], mul(&g[8], nineteen)
+	p[17], p[7], d[17], d[7] = x, y, x, y
+	x, y = g[9], mul(&g[9], nineteen)
+	p[18], p[8], d[18], d[8] = x, y, x.Add(x), y.Add(y)
+	f0, f1, f2, f3, f4 := f[0].AsUint32x8(), f[1].AsUint32x8(), f[2].AsUint32x8(), f[3].AsUint32x8(), f[4].AsUint32x8()
+	f5, f6, f7, f8, f9 := f[5].AsUint32x8(), f[6].AsUint32x8(), f[7].AsUint32x8(), f[8].AsUint32x8(), f[9].AsUint32x8()
+	var sum, carry archsimd.Uint64x4
+	sum = mul(&d[9], f0).Add(mul(&d[8], f1)).Add(mul(&d[7], f2)).Add(mul(&d[6], f3))
+	sum = sum.Add(mul(&d[5], f4)).Add(mul(&d[4], f5)).Add(mul(&d[3], f6))
+	h[0], carry = m.splitLimb(sum.Add(mul(&d[2], f7)).Add(mul(&d[1], f8)).Add(mul(&d[0], f9)), 0)
+	sum = mul(&p[10], f0).Add(mul(&p[9], f1)).Add(mul(&p[8], f2)).Add(mul(&p[7], f3))
+	sum = sum.Add(mul(&p[6], f4)).Add(mul(&p[5], f5)).Add(mul(&p[4], f6))
+	h[1], carry = m.splitLimb(sum.Add(mul(&p[3], f7)).Add(mul(&p[2], f8)).Add(mul(&p[1], f9)).Add(carry), 1)
+	sum = mul(&d[11], f0).Add(mul(&d[10], f1)).Add(mul(&d[9], f2)).Add(mul(&d[8], f3))
+	sum = sum.Add(mul(&d[7], f4)).Add(mul(&d[6], f5)).Add(mul(&d[5], f6))
+	h[2], carry = m.splitLimb(sum.Add(mul(&d[4], f7)).Add(mul(&d[3], f8)).Add(mul(&d[2], f9)).Add(carry), 0)
+	sum = mul(&p[12], f0).Add(mul(&p[11], f1)).Add(mul(&p[10], f2)).Add(mul(&p[9], f3))
+	sum = sum.Add(mul(&p[8], f4)).Add(mul(&p[7], f5)).Add(mul(&p[6], f6))
+	h[3], carry = m.splitLimb(sum.Add(mul(&p[5], f7)).Add(mul(&p[4], f8)).Add(mul(&p[3], f9)).Add(carry), 1)
+	sum = mul(&d[13], f0).Add(mul(&d[12], f1)).Add(mul(&d[11], f2)).Add(mul(&d[10], f3))
+	sum = sum.Add(mul(&d[9], f4)).Add(mul(&d[8], f5)).Add(mul(&d[7], f6))
+	h[4], carry = m.splitLimb(sum.Add(mul(&d[6], f7)).Add(mul(&d[5], f8)).Add(mul(&d[4], f9)).Add(carry), 0)
+	sum = mul(&p[14], f0).Add(mul(&p[13], f1)).Add(mul(&p[12], f2)).Add(mul(&p[11], f3))
+	sum = sum.Add(mul(&p[10], f4)).Add(mul(&p[9], f5)).Add(mul(&p[8], f6))
+	h[5], carry = m.splitLimb(sum.Add(mul(&p[7], f7)).Add(mul(&p[6], f8)).Add(mul(&p[5], f9)).Add(carry), 1)
+	sum = mul(&d[15], f0).Add(mul(&d[14], f1)).Add(mul(&d[13], f2)).Add(mul(&d[12], f3))
+	sum = sum.Add(mul(&d[11], f4)).Add(mul(&d[10], f5)).Add(mul(&d[9], f6))
+	h[6], carry = m.splitLimb(sum.Add(mul(&d[8], f7)).Add(mul(&d[7], f8)).Add(mul(&d[6], f9)).Add(carry), 0)
+	sum = mul(&p[16], f0).Add(mul(&p[15], f1)).Add(mul(&p[14], f2)).Add(mul(&p[13], f3))
+	sum = sum.Add(mul(&p[12], f4)).Add(mul(&p[11], f5)).Add(mul(&p[10], f6))
+	h[7], carry = m.splitLimb(sum.Add(mul(&p[9], f7)).Add(mul(&p[8], f8)).Add(mul(&p[7], f9)).Add(carry), 1)
+	sum = mul(&d[17], f0).Add(mul(&d[16], f1)).Add(mul(&d[15], f2)).Add(mul(&d[14], f3))
+	sum = sum.Add(mul(&d[13], f4)).Add(mul(&d[12], f5)).Add(mul(&d[11], f6))
+	h[8], carry = m.splitLimb(sum.Add(mul(&d[10], f7)).Add(mul(&d[9], f8)).Add(mul(&d[8], f9)).Add(carry), 0)
+	sum = mul(&p[18], f0).Add(mul(&p[17], f1)).Add(mul(&p[16], f2)).Add(mul(&p[15], f3))
+	sum = sum.Add(mul(&p[14], f4)).Add(mul(&p[13], f5)).Add(mul(&p[12], f6))
+	h[9], carry = m.splitLimb(sum.Add(mul(&p[11], f7)).Add(mul(&p[10], f8)).Add(mul(&p[9], f9)).Add(carry), 1)
+	h[0], carry = m.splitLimb(h[0].Add(carry).Add(carry.Add(carry)).Add(carry.ShiftLeft(m.four)), 0)
+	h[1] = h[1].Add(carry)
+}
+
+// laneLimbs is a laneElement as integers.
+type laneLimbs [limbCount][laneCount]uint64
+
+func (h *laneElement) store(limbs *laneLimbs) {
+	for i := range h {
+		h[i].Store(&limbs[i])
+	}
+}
+
+// joinLimbs returns one lane of an element of magnitude 1.
+func (l *laneLimbs) joinLimbs(lane int) (element fp.Elt) {
+	var words [5]uint64
+	var carry uint64
+	for i, offset := range limbOffsets[:limbCount] {
+		limb := l[i][lane] + carry
 		if i < limbCount-1 {
-			excess = limb.ShiftRight(width)
-			limb = limb.Sub(excess.ShiftLeft(width))
-		} else {
-			limb = limb.Add(archsimd.BroadcastInt64x8(1).ShiftLeft(width))
+			carry, limb = limb>>getLimbWidth(i), limb&(1<<getLimbWidth(i)-1)
 		}
-		if i%3 == 0 {
-			word = limb
-		} else {
-			word = word.Or(limb.ShiftLeft(archsimd.BroadcastInt64x8(int64(limbOffsets[i] % 64))))
-		}
-		if i%3 == 2 {
-			word.Store(&words)
-			for lane := range count {
-				binary.LittleEndian.PutUint64(getElement(lane)[i/3*8:], uint64(words[lane]))
-			}
-		}
+		words[offset/64] |= limb << (offset % 64)
+		words[offset/64+1] |= limb >> (64 - offset%64)
 	}
+	for i, word := range words[:4] {
+		binary.LittleEndian.PutUint64(element[8*i:], word)
+	}
+	return element
 }
 
 // splitLimbs returns the limbs of element, with magnitude 1.
-func splitLimbs(element fp.Elt) (limbs [limbCount]float64) {
+func splitLimbs(element fp.Elt) (limbs [limbCount]uint32) {
 	fp.Modp(&element)
-	var integers [limbCount]int64
-	var excess int64
-	for i := range integers {
-		width := limbOffsets[i+1] - limbOffsets[i]
-		limb := int64(binary.LittleEndian.Uint64(element[i/3*8:])>>(limbOffsets[i]%64)&(1<<width-1)) + excess
-		excess = (limb + 1<<(width-1)) >> width
-		integers[i] = limb - excess<<width
-	}
-	integers[0] += 19 * excess
-	for i, limb := range integers {
-		limbs[i] = math.Ldexp(float64(limb), int(limbOffsets[i]))
+	var padded [len(element) + 8]byte
+	copy(padded[:], element[:])
+	for i, offset := range limbOffsets[:limbCount] {
+		limbs[i] = uint32(binary.LittleEndian.Uint64(padded[offset/8:]) >> (offset % 8) & (1<<getLimbWidth(i) - 1))
 	}
 	return limbs
-}
-
-// setProducts sets h[k] to sums[k] plus each f[i]·g[k+5-i]. It takes half of a factor, and is unrolled, because the
-// compiler allocates only 15 vector registers and spills those that a loop carries.
-func (h *laneElement) setProducts(f *[6]archsimd.Float64x8, g *[17]archsimd.Float64x8, sums *laneElement) {
-	f0, f1, f2, f3, f4, f5 := f[0], f[1], f[2], f[3], f[4], f[5]
-	h[0] = g[5].MulAdd(f0, g[4].MulAdd(f1, g[3].MulAdd(f2, g[2].MulAdd(f3, g[1].MulAdd(f4, g[0].MulAdd(f5, sums[0]))))))
-	h[1] = g[6].MulAdd(f0, g[5].MulAdd(f1, g[4].MulAdd(f2, g[3].MulAdd(f3, g[2].MulAdd(f4, g[1].MulAdd(f5, sums[1]))))))
-	h[2] = g[7].MulAdd(f0, g[6].MulAdd(f1, g[5].MulAdd(f2, g[4].MulAdd(f3, g[3].MulAdd(f4, g[2].MulAdd(f5, sums[2]))))))
-	h[3] = g[8].MulAdd(f0, g[7].MulAdd(f1, g[6].MulAdd(f2, g[5].MulAdd(f3, g[4].MulAdd(f4, g[3].MulAdd(f5, sums[3]))))))
-	h[4] = g[9].MulAdd(f0, g[8].MulAdd(f1, g[7].MulAdd(f2, g[6].MulAdd(f3, g[5].MulAdd(f4, g[4].MulAdd(f5, sums[4]))))))
-	h[5] = g[10].MulAdd(f0, g[9].MulAdd(f1, g[8].MulAdd(f2, g[7].MulAdd(f3, g[6].MulAdd(f4, g[5].MulAdd(f5, sums[5]))))))
-	h[6] = g[11].MulAdd(f0, g[10].MulAdd(f1, g[9].MulAdd(f2, g[8].MulAdd(f3, g[7].MulAdd(f4, g[6].MulAdd(f5, sums[6]))))))
-	h[7] = g[12].MulAdd(f0, g[11].MulAdd(f1, g[10].MulAdd(f2, g[9].MulAdd(f3, g[8].MulAdd(f4, g[7].MulAdd(f5, sums[7]))))))
-	h[8] = g[13].MulAdd(f0, g[12].MulAdd(f1, g[11].MulAdd(f2, g[10].MulAdd(f3, g[9].MulAdd(f4, g[8].MulAdd(f5, sums[8]))))))
-	h[9] = g[14].MulAdd(f0, g[13].MulAdd(f1, g[12].MulAdd(f2, g[11].MulAdd(f3, g[10].MulAdd(f4, g[9].MulAdd(f5, sums[9]))))))
-	h[10] = g[15].MulAdd(f0, g[14].MulAdd(f1, g[13].MulAdd(f2, g[12].MulAdd(f3, g[11].MulAdd(f4, g[10].MulAdd(f5, sums[10]))))))
-	h[11] = g[16].MulAdd(f0, g[15].MulAdd(f1, g[14].MulAdd(f2, g[13].MulAdd(f3, g[12].MulAdd(f4, g[11].MulAdd(f5, sums[11]))))))
 }

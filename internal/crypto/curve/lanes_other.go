@@ -4,8 +4,6 @@ package curve
 
 import "filippo.io/edwards25519"
 
-const hasVectors, hasLanes, laneCount = false, false, 8
-
-func (*baseRow) loadWithVectors(*addend, int) { panic("curve: this build has no vector code") }
+const hasLanes, laneCount = false, 4
 
 func multiplyBaseLanes([]Point, []edwards25519.Scalar) { panic("curve: this build has no vector code") }
