@@ -26,6 +26,8 @@ type IdentityConfig struct {
 	// Ports, sorted by name, and Aliases are those of schema.EndpointOptions. They need state version 2.
 	Ports   []schema.NamedPort
 	Aliases []string
+	// Labels are those of the endpoint. The caller must not modify them afterwards.
+	Labels schema.Labels
 	// Lifetime is that of IssueRequest. A Stored credential with a longer one is renewed at once.
 	Lifetime time.Duration
 	// GenerateKey returns the key for each certificate. The default is a new P-256 key.

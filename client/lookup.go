@@ -37,6 +37,8 @@ type Query struct {
 	Datacenter string
 	// Withdrawn selects the endpoints that other queries omit, because they are unhealthy or their host is down.
 	Withdrawn bool
+	// Tag selects the endpoints that have that tag, which must be a DNS label in lower case. It needs state version 4, and excludes Port and Withdrawn.
+	Tag string
 }
 
 // An Answer is the proven result of a Query.

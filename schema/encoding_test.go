@@ -51,7 +51,7 @@ var sampleOperations = []Operation{
 var optionalFields = []string{
 	"EndpointOptions.Sender", "Issue.Incarnation", "Register.Incarnation", "Deregister.Incarnation", "Release.Incarnation",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
-	"Deregister.KeepsInstance", "Issue.Lifetime", "Grant.MaxLifetime", "ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
+	"Deregister.KeepsInstance", "EndpointOptions.Labels", "Issue.Lifetime", "Grant.MaxLifetime", "ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
@@ -122,6 +122,8 @@ func makeSamples() (samples []namedMessage) {
 	samples = append(samples, namedMessage{"Deregister that keeps the instance", &Request{Operation: &Deregister{Incarnation: 3, KeepsInstance: true}}})
 	samples = append(samples, namedMessage{"Issue with a lifetime", &Request{Operation: &Issue{Name: InstanceName{"web.prod", "a"}, Incarnation: 1, Lifetime: time.Hour}}},
 		namedMessage{"SetGroup with a lifetime", &Request{Operation: &SetGroup{Grant: Grant{Services: []string{"*.prod"}, MaxLifetime: time.Hour}}}})
+	labels := Labels{Tags: []string{"b", "a"}, Metadata: map[string]string{"y": "", "x": "1"}}
+	samples = append(samples, namedMessage{"Register with labels", &Request{Operation: &Register{Options: &EndpointOptions{Labels: labels}}}})
 	withSender := makeFilled(&Register{})
 	withSender.Options = &EndpointOptions{Sender: 1}
 	samples = append(samples, namedMessage{"*schema.Register with a sender", &Request{Operation: withSender}})

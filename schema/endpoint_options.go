@@ -29,6 +29,8 @@ type EndpointOptions struct {
 	Aliases []string `json:"aliases,omitempty"`
 	// IsAliasSubject makes the first alias the certificate's first name and its common name, under which ACME clients renew.
 	IsAliasSubject bool `json:"alias_subject,omitempty"`
+	// Labels need an address.
+	Labels Labels `json:"labels,omitzero"`
 }
 
 // A NamedPort is published in DNS as _<name>._tcp.<service>.svc.<domain>.
@@ -46,6 +48,7 @@ func (p *NamedPort) Wire(c *Codec) {
 // Wire implements the canonical encoding.
 func (o *EndpointOptions) Wire(c *Codec) {
 	codeUnlessZero(c, &o.Sender, "\xff", wire.Uint64)
+	codeOptionalLabels(c, &o.Labels)
 	c.Bool(&o.IsMonitored)
 	c.Bool(&o.IsUnhealthy)
 	wire.List(c, &o.Ports, MaxNamedPorts)
@@ -65,7 +68,7 @@ func (o *EndpointOptions) Get() EndpointOptions {
 func (o *EndpointOptions) Equal(other *EndpointOptions) bool {
 	a, b := o.Get(), other.Get()
 	return a.Sender == b.Sender && a.IsMonitored == b.IsMonitored && a.IsUnhealthy == b.IsUnhealthy && slices.Equal(a.Ports, b.Ports) &&
-		slices.Equal(a.Aliases, b.Aliases) && a.IsAliasSubject == b.IsAliasSubject
+		slices.Equal(a.Aliases, b.Aliases) && a.IsAliasSubject == b.IsAliasSubject && a.Labels.Equal(&b.Labels)
 }
 
 // Validate checks the options, which may be nil, of a request with address.
@@ -73,10 +76,10 @@ func (o *EndpointOptions) Validate(address string) error {
 	if o == nil {
 		return nil
 	}
-	if address == "" && (o.Sender != 0 || o.IsMonitored || o.IsUnhealthy || len(o.Ports) > 0) {
+	if address == "" && (o.Sender != 0 || o.IsMonitored || o.IsUnhealthy || len(o.Ports) > 0 || !o.Labels.IsEmpty()) {
 		return invalid.Errorf("endpoint options other than aliases need an address")
 	}
-	return cmp.Or(o.validateAliases(), o.validatePorts())
+	return cmp.Or(o.validateAliases(), o.validatePorts(), o.Labels.Validate())
 }
 
 func (o *EndpointOptions) validateAliases() error {

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lomafreight/septet/internal/agent/consul"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/base/program"
 	"github.com/lomafreight/septet/internal/base/workqueue"
@@ -32,15 +33,17 @@ import (
 // An agent is the state that its components share.
 type agent struct {
 	// host is the first configuration. The current services are in instances.
-	host            *config.Host
-	hostKey         ed25519.PrivateKey
-	client          *blocking.Client
-	logger          *slog.Logger
-	registry        *prometheus.Registry
-	configSource    ConfigSource
-	instances       *instanceRegistry
-	workloads       workloadapi.Index
-	acmeBindings    acmeBindings
+	host         *config.Host
+	hostKey      ed25519.PrivateKey
+	client       *blocking.Client
+	logger       *slog.Logger
+	registry     *prometheus.Registry
+	configSource ConfigSource
+	instances    *instanceRegistry
+	workloads    workloadapi.Index
+	acmeBindings acmeBindings
+	// consulRegistry is nil without that listener.
+	consulRegistry  *consul.Registry
 	claims          claimSet
 	directories     directoryClaims
 	endpoints       *endpointMonitor
@@ -122,10 +125,13 @@ func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) erro
 	if err := a.applyConfiguration(ctx, a.host); err != nil {
 		return err
 	}
+	if err := a.openConsulRegistry(ctx); err != nil {
+		return err
+	}
 	a.client.MarkInstancesComplete()
 	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
 	components := []component{
-		a.serveStatus, a.serveWorkloadAPI, a.serveClaims, a.serveACME, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
+		a.serveStatus, a.serveWorkloadAPI, a.serveClaims, a.serveConsul, a.serveACME, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
 	}
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })

@@ -8,10 +8,11 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 )
 
-// CheckServices returns an error for each setting of host.Services and host.Claims that an agent with the caller's
+// CheckServices returns an error for each service, claim rule and token of host that an agent with the caller's
 // user could not apply on this machine. It changes nothing.
 func CheckServices(host *config.Host) error {
-	return errors.Join(checkEachService(host.Services), checkClaimRules(host.Claims), errors.Join(checkNewDirectories(host.Services, nil)...))
+	_, tokenErr := loadConsulToken(&host.Agent)
+	return errors.Join(tokenErr, checkEachService(host.Services), checkClaimRules(host.Claims), errors.Join(checkNewDirectories(host.Services, nil)...))
 }
 
 func checkEachService(services []config.Service) error {

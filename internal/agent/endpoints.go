@@ -31,7 +31,7 @@ func (a *agent) declareEndpoint(change instanceChange) {
 	}
 	switch service := change.next.service; {
 	case service.Address != "" && service.Health != nil:
-		a.client.AnnounceEndpoint(change.name, service.Address, schema.EndpointOptions{Ports: service.ListPorts(), Aliases: service.Aliases})
+		a.client.AnnounceEndpoint(change.name, service.Address, schema.EndpointOptions{Ports: service.ListPorts(), Aliases: service.Aliases, Labels: service.GetLabels()})
 	case service.Address == "" && change.previous != nil && change.previous.service.Address != "":
 		a.client.RemoveEndpoint(change.name)
 	}

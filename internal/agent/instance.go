@@ -136,6 +136,7 @@ func (i *instance) start(ctx context.Context, predecessor *instance) {
 		Ports:             service.ListPorts(),
 		Aliases:           service.Aliases,
 		Lifetime:          service.Lifetime.Duration,
+		Labels:            service.GetLabels(),
 		OnIssue:           i.acceptCredential,
 		DiscardCredential: i.source != claimSource && !i.isACMEServer() && !usesTLS(service.Health),
 	}

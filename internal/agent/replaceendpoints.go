@@ -17,6 +17,7 @@ func ReplaceEndpoints(host config.Host, services []config.Service) *config.Host 
 		target := &host.Services[index]
 		if source, isListed := sourcesByName[target.InstanceName()]; isListed {
 			target.Address, target.Ports, target.Aliases, target.Health = source.Address, source.Ports, source.Aliases, source.Health
+			target.Tags, target.Metadata = source.Tags, source.Metadata
 		}
 	}
 	return &host

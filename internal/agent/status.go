@@ -33,6 +33,8 @@ type Status struct {
 	// RevocationList is zero without a CRL. An agent without instances fetches none.
 	RevocationList RevocationListStatus `json:"revocation_list,omitzero"`
 	Instances      []InstanceStatus     `json:"instances"`
+	// ConsulProblems lists the registrations of Consul's API that the cluster does not hold. They leave the agent ready.
+	ConsulProblems []string `json:"consul_problems,omitempty"`
 }
 
 // InstanceStatus describes the certificate that an instance's workload has been given.
@@ -87,6 +89,9 @@ func (a *agent) getStatus(instances []*instance) Status {
 				status.Problems = append(status.Problems, instanceStatus.String()+": "+problem)
 			}
 		}
+	}
+	if a.consulRegistry != nil {
+		status.ConsulProblems = a.consulRegistry.ListProblems()
 	}
 	status.Ready = len(status.Problems) == 0
 	return status

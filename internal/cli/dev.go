@@ -69,6 +69,7 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 	// There is no timeout, since a resumed cluster may wait for an admin to run `septet recover`.
 	ctx := command.Context()
 	options.OnDelay = func(cause error) { command.PrintErrf("septet: still starting:\n%v\n", cause) }
+	options.ServesAgentAPIs = true
 	cluster, err := devcluster.Open(ctx, options)
 	if err != nil {
 		return err

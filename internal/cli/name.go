@@ -27,6 +27,8 @@ func newNameCommand() *cobra.Command {
 
 func newNameRegisterCommand() *cobra.Command {
 	var instance, address string
+	var labels schema.Labels
+	var metadata []string
 	command := newSessionCommand(&cobra.Command{
 		Use:     "register SERVICE --instance ID --address IP:PORT",
 		Short:   "Set an instance's endpoint",
@@ -42,7 +44,14 @@ func newNameRegisterCommand() *cobra.Command {
 		if err != nil {
 			return invalidInput(err)
 		}
-		receipt, err := s.Register(ctx, name, address)
+		register := &schema.Register{Name: name, Address: address}
+		if labels.Metadata, err = parseMetadata(metadata); err == nil && !labels.IsEmpty() {
+			register.Options, err = &schema.EndpointOptions{Labels: labels}, labels.Validate()
+		}
+		if err != nil {
+			return invalidInput(err)
+		}
+		receipt, err := s.ChangeInstance(ctx, register)
 		if err != nil {
 			return err
 		}
@@ -50,8 +59,22 @@ func newNameRegisterCommand() *cobra.Command {
 	})
 	addInstanceFlag(command, &instance)
 	command.Flags().StringVar(&address, "address", "", "the instance's `IP:PORT`, with an IPv6 address in brackets")
+	command.Flags().StringArrayVar(&labels.Tags, "tag", nil, "a `tag` of the endpoint (repeatable)")
+	command.Flags().StringArrayVar(&metadata, "metadata", nil, "a `KEY=VALUE` of the endpoint (repeatable)")
 	requireFlags(command, "address")
 	return command
+}
+
+func parseMetadata(pairs []string) (map[string]string, error) {
+	metadata := map[string]string{}
+	for _, pair := range pairs {
+		key, value, hasValue := strings.Cut(pair, "=")
+		if _, isRepeated := metadata[key]; isRepeated || !hasValue {
+			return nil, fmt.Errorf("--metadata is %q, expected KEY=VALUE with a key that is given once", pair)
+		}
+		metadata[key] = value
+	}
+	return metadata, nil
 }
 
 func newNameDeregisterCommand() *cobra.Command {
@@ -108,6 +131,7 @@ func newNameLookupCommand() *cobra.Command {
 		}
 		service, instance := parseLookupName(arguments[0], s.Chain().Genesis().Domain)
 		query.Service, query.Instance, query.Port = service, cmp.Or(config.NormalizeName(query.Instance), instance), config.NormalizeName(query.Port)
+		query.Tag = config.NormalizeName(query.Tag)
 		if instance != "" && instance != query.Instance {
 			return invalidInputf("--instance is %q, but %s names the instance %q", query.Instance, arguments[0], instance)
 		}
@@ -127,6 +151,7 @@ func newNameLookupCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&query.Instance, "instance", "", "look up only this instance `ID`")
 	command.Flags().StringVar(&query.Port, "port", "", "look up the port with this `name`")
+	command.Flags().StringVar(&query.Tag, "tag", "", "look up only the endpoints with this `tag`")
 	command.Flags().BoolVar(&query.Withdrawn, "withdrawn", false, "print the endpoints that are unhealthy or whose host is down")
 	command.Flags().BoolVar(&query.AllowStale, "allow-stale", false, "without a quorum, print the last signed result and mark it stale")
 	return command

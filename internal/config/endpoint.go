@@ -22,7 +22,13 @@ func (s *Service) validateEndpointOptions(file *document, key string) {
 		s.Aliases[index] = strings.TrimPrefix(NormalizeName(alias), schema.AliasPrefix)
 	}
 	file.recordError(key+".aliases", (&schema.EndpointOptions{Aliases: s.Aliases}).Validate(s.Address))
+	if labels := s.GetLabels(); !labels.IsEmpty() && file.require(key+".address", s.Address != "") {
+		file.recordError(key, labels.Validate())
+	}
 	if len(s.Ports) > 0 && file.require(key+".address", s.Address != "") {
 		file.recordError(key+".ports", (&schema.EndpointOptions{Ports: s.ListPorts()}).Validate(s.Address))
 	}
 }
+
+// GetLabels returns Tags and Metadata.
+func (s *Service) GetLabels() schema.Labels { return schema.Labels{Tags: s.Tags, Metadata: s.Metadata} }

@@ -71,6 +71,9 @@ type Agent struct {
 	WorkloadSocket string `toml:"workload_socket,omitempty"`
 	// APISocket is the path of the Unix socket on which local processes claim instances.
 	APISocket string `toml:"api_socket,omitempty"`
+	// ConsulListen serves a part of Consul's HTTP API to the holders of the token in ConsulTokenFile.
+	ConsulListen    string `toml:"consul_listen,omitempty"`
+	ConsulTokenFile string `toml:"consul_token_file,omitempty"`
 	// ACMEListen serves ACME, over plain HTTP on loopback unless ACMECertificate is set.
 	ACMEListen string `toml:"acme_listen,omitempty"`
 	// ACMECertificate is the SERVICE/INSTANCE, one of Host.Services, whose certificate ACMEListen presents.
@@ -89,7 +92,10 @@ type Service struct {
 	Ports map[string]uint16 `toml:"ports,omitempty"`
 	// Aliases holds the labels of further names below the domain.
 	Aliases []string `toml:"aliases,omitempty"`
-	KeyType string   `toml:"key_type,omitempty"`
+	// Tags and Metadata are the labels of the endpoint.
+	Tags     []string          `toml:"tags,omitempty"`
+	Metadata map[string]string `toml:"metadata,omitempty"`
+	KeyType  string            `toml:"key_type,omitempty"`
 	// Lifetime, unless 0, is requested for each certificate.
 	Lifetime Duration `toml:"lifetime,omitempty"`
 	// Files is nil if the instance's credentials are not written to disk.
@@ -166,6 +172,11 @@ func LoadHost(path string) (*Host, error) {
 	if host.Agent.StatusListen != "" {
 		file.checkListenAddress("agent.status_listen", host.Agent.StatusListen)
 	}
+	if host.Agent.ConsulListen != "" {
+		file.checkListenAddress("agent.consul_listen", host.Agent.ConsulListen)
+		file.require("agent.consul_token_file", host.Agent.ConsulTokenFile != "")
+		file.require("datacenter", host.Datacenter != "")
+	}
 	if err := resolvePaths(path, host.listPaths()...); err != nil {
 		return nil, err
 	}
@@ -196,7 +207,7 @@ func (h *Host) ListSigningKeyPaths() []*string {
 }
 
 func (h *Host) listPaths() []*string {
-	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory, &h.Agent.WorkloadSocket, &h.Agent.APISocket, &h.Agent.ServiceDirectory)
+	paths := append(h.ListSigningKeyPaths(), &h.HostKeyFile, &h.StateDirectory, &h.Agent.WorkloadSocket, &h.Agent.APISocket, &h.Agent.ConsulTokenFile, &h.Agent.ServiceDirectory)
 	return append(paths, listServicePaths(h.Services)...)
 }
 

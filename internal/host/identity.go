@@ -17,8 +17,7 @@ type Identity struct {
 	*renewal.Identity
 	host     *Host
 	name     schema.InstanceName
-	ports    []schema.NamedPort
-	aliases  []string
+	options  schema.EndpointOptions
 	lifetime time.Duration
 	// endpoint is the latest one that was set. Until isManaged is set, the endpoint is left alone.
 	endpoint            *reconcile.Endpoint
@@ -26,9 +25,10 @@ type Identity struct {
 	endpointErr         atomic.Pointer[error]
 }
 
-// NewIdentity starts an Identity without an endpoint. It sets config.Issue.
-func (h *Host) NewIdentity(config renewal.IdentityConfig, ports []schema.NamedPort) *Identity {
-	i := &Identity{host: h, name: config.Name, ports: ports, aliases: config.Aliases, lifetime: config.Lifetime}
+// NewIdentity starts an Identity without an endpoint. It sets config.Issue. Options has the ports and the labels of its endpoints.
+func (h *Host) NewIdentity(config renewal.IdentityConfig, options schema.EndpointOptions) *Identity {
+	options.Aliases = config.Aliases
+	i := &Identity{host: h, name: config.Name, options: options, lifetime: config.Lifetime}
 	config.Issue = i.issueCertificate
 	i.Identity = h.Renewals.Add(config)
 	h.Endpoints.Hold(i.name, i)
@@ -37,8 +37,8 @@ func (h *Host) NewIdentity(config renewal.IdentityConfig, ports []schema.NamedPo
 
 func (i *Identity) issueCertificate(scope *sched.Scope, publicKeyInfo []byte, done func(*renewal.Certificate, error)) {
 	issue := &schema.Issue{Name: i.name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true, Lifetime: i.lifetime}
-	if len(i.aliases) > 0 {
-		issue.Options = &schema.EndpointOptions{Aliases: i.aliases}
+	if len(i.options.Aliases) > 0 {
+		issue.Options = &schema.EndpointOptions{Aliases: i.options.Aliases}
 	}
 	i.host.RenewCertificate(scope, issue, done)
 }
@@ -53,7 +53,9 @@ func (i *Identity) makeEndpoint(address string, isUnhealthy bool) *reconcile.End
 	if address == "" {
 		return nil
 	}
-	return &reconcile.Endpoint{Address: address, Options: schema.EndpointOptions{IsUnhealthy: isUnhealthy, Ports: i.ports, Aliases: i.aliases}}
+	endpoint := &reconcile.Endpoint{Address: address, Options: i.options}
+	endpoint.Options.IsUnhealthy = isUnhealthy
+	return endpoint
 }
 
 // SetAddress registers address, or withdraws the endpoint if that is empty.

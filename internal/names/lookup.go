@@ -45,6 +45,10 @@ type Query struct {
 	Datacenter string
 	// Withdrawn selects the endpoints that other queries omit, because they are unhealthy or their host is down.
 	Withdrawn bool
+	// Tag selects the endpoints that have that tag, in lower case. It needs state version 4, and excludes Port and Withdrawn.
+	Tag string
+	// Details, with All and without Instance, selects the input of nametrie.JoinDetails.
+	Details bool
 
 	// prefersFallback takes a stale answer from the fallback, if there is one, even if the resolver's own view proves it.
 	prefersFallback bool

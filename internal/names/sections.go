@@ -14,6 +14,10 @@ func (q Query) getSection() (section nametrie.Section) {
 	switch alias, isAlias := strings.CutPrefix(q.Service, schema.AliasPrefix); {
 	case q.Withdrawn:
 		return nametrie.Section{Kind: nametrie.Withdrawn}
+	case q.Details:
+		return nametrie.Section{Kind: nametrie.Details}
+	case q.Tag != "":
+		section = nametrie.Section{Kind: nametrie.Tag, Label: q.Tag}
 	case q.Port != "":
 		section = nametrie.Section{Kind: nametrie.Port, Label: q.Port}
 	case isAlias:
@@ -32,6 +36,10 @@ func getSectionQuery(leaf *nametrie.Leaf) Query {
 	switch section.Kind {
 	case nametrie.Port:
 		query.Port = section.Label
+	case nametrie.Tag:
+		query.Tag = section.Label
+	case nametrie.Details:
+		query.Details = true
 	case nametrie.Alias:
 		query.Service = schema.AliasPrefix + section.Label
 	}
@@ -52,16 +60,19 @@ func (q Query) validateService() error {
 		return schema.ValidateLabel("member name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
 	case !isAlias:
 		return schema.ValidateService(q.Service)
-	case q.Instance != "" || q.Port != "" || q.Withdrawn:
-		return invalid.Errorf("a query of an alias cannot select an instance, a port or withdrawn endpoints")
+	case q.Instance != "" || q.Port != "" || q.Tag != "" || q.Withdrawn || q.Details:
+		return invalid.Errorf("a query of an alias cannot select an instance, a port, a tag or withdrawn endpoints")
 	default:
 		return schema.ValidateAlias(alias)
 	}
 }
 
 func (q Query) validateSection() (err error) {
-	if q.Withdrawn && q.Port+q.Datacenter != "" {
-		return invalid.Errorf("query sets Withdrawn together with Port or Datacenter")
+	if (q.Withdrawn || q.Details) && q.Port+q.Tag+q.Datacenter != "" || q.Port != "" && q.Tag != "" {
+		return invalid.Errorf("query sets Withdrawn together with Port, Tag or Datacenter, or both Port and Tag")
+	}
+	if q.Tag != "" {
+		err = schema.ValidateLabel("tag", q.Tag)
 	}
 	if q.Port != "" {
 		err = schema.ValidateLabel("port name", q.Port)

@@ -197,12 +197,10 @@ func (p *process) awaitChain(ctx context.Context) {
 func completeAddress(ctx context.Context, address netip.AddrPort, replicaAddress string) (netip.AddrPort, error) {
 	ip := address.Addr().Unmap()
 	if ip.IsUnspecified() {
-		socket, err := new(net.Dialer).DialContext(ctx, "udp", replicaAddress)
-		if err != nil {
+		var err error
+		if ip, err = transport.FindSourceAddress(ctx, replicaAddress); err != nil {
 			return address, fmt.Errorf("find the host's IP address, which --advertise can set: %w", err)
 		}
-		defer socket.Close()
-		ip = netip.MustParseAddrPort(socket.LocalAddr().String()).Addr()
 	}
 	return netip.AddrPortFrom(ip, address.Port()), nil
 }

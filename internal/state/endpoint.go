@@ -80,11 +80,20 @@ func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string,
 		}
 		return leaves
 	}
+	labels := i.Options.Get().Labels
+	if !labels.IsEmpty() { // These come first, since a change of health keeps them.
+		for _, chunk := range (&nametrie.EndpointDetails{Host: i.Host, Labels: labels}).SplitChunks() {
+			addLeaves(nametrie.Details, "", chunk, false)
+		}
+	}
 	if !isMember {
 		addLeaves(nametrie.Withdrawn, "", i.Address, false)
 		return leaves
 	}
 	addLeaves(nametrie.Members, "", i.Address, layout.isLarge)
+	for _, tag := range labels.ListSelectableTags() {
+		addLeaves(nametrie.Tag, tag, i.Address, layout.hasLocalPortsAndAliases)
+	}
 	for _, port := range i.Options.Get().Ports {
 		addLeaves(nametrie.Port, port.Name, netip.AddrPortFrom(netip.MustParseAddrPort(i.Address).Addr(), port.Number).String(), layout.hasLocalPortsAndAliases)
 	}

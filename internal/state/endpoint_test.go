@@ -100,6 +100,10 @@ func testSectionsMatchTheirModel(t *testing.T, h *harness) {
 		if random.IntN(2) == 0 {
 			options.Ports = []schema.NamedPort{{Name: fmt.Sprint("p", random.IntN(2)), Number: uint16(1 + random.IntN(2))}}
 		}
+		if h.getView().Rules().HasLabels && number%4 == 0 {
+			tags := []string{"Blue", "blue", "not a label", "\u212a", strings.Repeat("x", number*20)}
+			options.Labels = schema.Labels{Tags: tags[(number+len(options.Ports))%len(tags):], Metadata: map[string]string{"version": fmt.Sprint(options.Ports)}}
+		}
 		agents[number%2].reopenIfDown()
 		return agents[number%2].signEndpoint(makeName(fmt.Sprint("i", number)), fmt.Sprint("10.0.0.1:", 1+random.IntN(2)), options)
 	}

@@ -33,6 +33,9 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, id s
 	if options != nil && !t.rules.HasEndpointOptions {
 		return nil, schema.Refuse(schema.Conflict, "endpoint options need state version 2, and the cluster has version 1")
 	}
+	if options != nil && !t.rules.HasLabels && !options.Labels.IsEmpty() {
+		return nil, schema.Refuse(schema.Conflict, "tags and metadata need state version 4")
+	}
 	host, grant, refusal := t.loadAuthorHostInto(&t.scratch.author, request)
 	if refusal != nil {
 		return nil, refusal

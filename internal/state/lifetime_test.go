@@ -108,7 +108,8 @@ func TestNamespacesLifetimesAndP521NeedStateVersion4(t *testing.T) {
 		h.accept(h.signAsAdmins(operation))
 	}
 	version3.accept(version3.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("*")}))
-	for _, operation := range []schema.Operation{p521, short, makeServiceIssue("web.prod", "a", ""), &schema.Deregister{Name: schema.InstanceName{Service: "web.prod", Instance: "a"}}} {
+	for _, operation := range []schema.Operation{p521, short, &schema.Register{Name: makeName("c"), Address: "10.0.0.1:1", Options: &schema.EndpointOptions{Labels: schema.Labels{Tags: []string{"a"}}}},
+		makeServiceIssue("web.prod", "a", ""), &schema.Deregister{Name: schema.InstanceName{Service: "web.prod", Instance: "a"}}} {
 		version3.refuse(schema.Conflict, "state version 4", version3.sign("h1", operation))
 		h.accept(h.sign("h1", operation))
 	}

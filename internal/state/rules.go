@@ -98,6 +98,8 @@ type Rules struct {
 	// A service may have a namespace, and a leaf key may be on P-521.
 	HasNamespaces bool `since:"4"`
 	CertifiesP521 bool `since:"4"`
+	// An endpoint may have tags and metadata.
+	HasLabels bool `since:"4"`
 	// A request, a grant or a host's many releases may shorten a certificate, which counts toward the allowance only until it expires.
 	HasShorterLifetimes bool `since:"4"`
 	// A grant may be schema.EmptyGrant.

@@ -424,6 +424,12 @@ def skip_issue(reader: Reader) -> None:
         if reader.read_marker(marker):
             reader.read_fixed(8)
     if reader.read_marker(b"\x01\x2b\x00"):  # EndpointOptions
+        if reader.read_marker(b"\xff"):  # sender
+            reader.read_fixed(8)
+        if reader.read_marker(b"\xfe"):  # Labels
+            reader.read_list(64, lambda tag: tag.read_bytes(8192))
+            for _ in reader.read_list(72, lambda key: key.read_bytes(128)):
+                reader.read_bytes(8192)
         reader.read_fixed(2)
         reader.read_list(8, lambda port: (port.read_bytes(63), port.read_fixed(2)))
         reader.read_list(8, lambda alias: alias.read_bytes(63))

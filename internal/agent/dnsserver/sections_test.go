@@ -115,24 +115,38 @@ func TestNamedPortsAndAliasesResolve(t *testing.T) {
 	}
 }
 
-func TestSubsetsOfAPortOrAnAliasAreLocal(t *testing.T) {
+func TestSubsetsOfAPortATagOrAnAliasAreLocal(t *testing.T) {
 	for _, isMirror := range []bool{false, true} {
 		f, portSection := newFixture(), nametrie.Section{Kind: nametrie.Port, Label: "grpc"}
 		for number := range 300 {
 			site := 1 + number/280
 			endpoint := makeEndpoint("big", fmt.Sprint("dc", site, "-", number), fmt.Sprintf("10.%d.0.%d:443", site, number%256), fmt.Sprint("dc", site))
-			for _, section := range []nametrie.Section{{}, portSection, wikiSection} {
+			for _, section := range []nametrie.Section{{}, portSection, wikiSection, {Kind: nametrie.Tag, Label: "blue"}} {
 				f.moveEndpoint(endpoint, nil, section, section.GetLocal(endpoint.Datacenter))
 			}
 		}
 		f.Log.StateVersion = 4
 		f.Commit()
 		f.replaceResolver(names.ResolverConfig{Mirror: isMirror})
-		for _, name := range []string{"_grpc._tcp.big.svc", "wiki"} {
+		for _, name := range []string{"_grpc._tcp.big.svc", "wiki", "blue.tag.big.svc"} {
 			if answers := f.listAnswers(t, name, dns.TypeSRV); len(answers) < 10 || strings.Count(strings.Join(answers, ""), " dc2-") != len(answers) {
 				t.Errorf("%s gives %q, expected only endpoints in dc2", name, answers)
 			}
 		}
+	}
+}
+
+func TestTagsResolve(t *testing.T) {
+	f := newFixture()
+	f.moveEndpoint(makeEndpoint("shop", "a", "10.0.0.1:80", "dc2"), nil, nametrie.Section{}, nametrie.Section{Kind: nametrie.Tag, Label: "blue"})
+	f.moveEndpoint(makeEndpoint("shop", "blue", "10.0.0.2:80", "dc2"), nil, nametrie.Section{})
+	f.commitVersion2()
+	f.requireAnswers(t, "Blue.tag.shop.svc", dns.TypeA, "10.0.0.1")
+	f.requireAnswers(t, "blue.tag.shop.svc", dns.TypeSRV, "0 1 80 a.shop.svc."+testZone)
+	f.requireAnswers(t, "blue.shop.svc", dns.TypeA, "10.0.0.2")
+	f.requireAnswers(t, "tag.shop.svc", dns.TypeA, "NOERROR")
+	for _, name := range []string{"green.tag.shop.svc", "tag.absent.svc", "blue.tags.shop.svc", "_blue.tag.shop.svc"} {
+		f.requireAnswers(t, name, dns.TypeA, "NXDOMAIN")
 	}
 }
 

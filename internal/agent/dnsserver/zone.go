@@ -19,6 +19,7 @@ const (
 	replicaLabel  = "replica"
 	staleLabel    = "stale"
 	protocolLabel = "_tcp"
+	tagLabel      = "tag"
 )
 
 // nameServer is the zone's only name server: each host asks its own agent.
@@ -32,7 +33,7 @@ const (
 	kindApex                    // <domain>
 	kindNonTerminal             // svc, _tcp.svc, <namespace>.ns, replica and stale
 	kindPortParent              // _tcp.<service>.svc, which exists while its service does
-	kindEndpoints               // <service>.svc, <instance>.<service>.svc, <member>.replica and <alias>
+	kindEndpoints               // <service>.svc, <instance>.<service>.svc, <tag>.tag.<service>.svc, <member>.replica and <alias>
 	kindServiceRecords          // _<service>._tcp.svc and _<port>._tcp.<service>.svc, which have only SRV records
 )
 
@@ -62,6 +63,8 @@ func classifyName(labels []string, staleZone bool) (kind nameKind, query names.Q
 		kind, query.Service = kindPortParent, labels[1]
 	case parent == serviceLabel && len(labels) == 3 && labels[1] == protocolLabel && len(labels[0]) > 1 && labels[0][0] == '_':
 		kind, query.Service, query.Port = kindServiceRecords, labels[2], labels[0][1:]
+	case parent == serviceLabel && len(labels) == 3 && labels[1] == tagLabel:
+		query.Service, query.Tag = labels[2], labels[0]
 	case parent != serviceLabel && parent != replicaLabel, len(labels) > 2:
 		return kindImpossible, query
 	case len(labels) == 0, parent == serviceLabel && len(labels) == 1 && labels[0] == protocolLabel:
@@ -129,7 +132,10 @@ func (b *responseBuilder) answerName(lookup names.LookupFunc, kind nameKind, que
 		endpoints, err = b.lookUpEndpoints(lookup, query)
 	}
 	exists := len(endpoints) > 0
-	if err == nil && !exists && kind != kindServiceRecords && query.Instance == "" {
+	if err == nil && !exists && query.Instance == tagLabel { // That name also has the tags below it.
+		kind, query.Instance = kindPortParent, ""
+	}
+	if err == nil && !exists && kind != kindServiceRecords && query.Instance == "" && query.Tag == "" {
 		var answer names.Answer
 		var isWithdrawn bool
 		answer, isWithdrawn, err = lookup.LookUpWithdrawn(query)

@@ -23,6 +23,7 @@ const (
 	// A listener holds at most maxConnections, and at most one per filesPerConnection of the file limit.
 	maxConnections     = 1024
 	filesPerConnection = 16
+	maxLongPolls       = 1 << 16
 
 	readTimeout = 10 * time.Second
 	// writeTimeout includes the handler's time. A handler extends it with http.ResponseController.
@@ -38,13 +39,22 @@ func GetConnectionLimit(fileLimit uint64) int {
 
 // Serve serves handler on listener, which may be a TLS listener, and closes it. It returns nil once ctx is done.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	return serveWithLimit(ctx, listener, handler, logger, GetConnectionLimit)
+}
+
+// ServeLongPolls is Serve for clients that keep thousands of requests open. Those may take a quarter of the file limit.
+func ServeLongPolls(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	return serveWithLimit(ctx, listener, handler, logger, func(fileLimit uint64) int { return int(min(maxLongPolls, fileLimit/4)) })
+}
+
+func serveWithLimit(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger, getLimit func(fileLimit uint64) int) error {
 	defer listener.Close()
 	var fileLimit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit)
 	if err != nil {
 		return fmt.Errorf("read the file limit: %w", err)
 	}
-	limiter := &connectionLimiter{maxCount: GetConnectionLimit(fileLimit.Cur), removers: map[net.Conn]func(){}}
+	limiter := &connectionLimiter{maxCount: getLimit(fileLimit.Cur), removers: map[net.Conn]func(){}}
 	server := &http.Server{
 		Handler: handler, ConnState: limiter.observeState, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,

@@ -36,6 +36,8 @@ type Options struct {
 	Directory           string
 	BasePort            int
 	CertificateLifetime time.Duration
+	// ServesAgentAPIs lets the user claim instances and call Consul's API, in a new host configuration.
+	ServesAgentAPIs bool
 	// GenesisArguments are further flags of `septet genesis create`.
 	GenesisArguments []string
 	// StateVersion, unless 0, replaces that of a new genesis, so that a test can upgrade the cluster.

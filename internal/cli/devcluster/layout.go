@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,6 +32,7 @@ const (
 
 	hostDatacenter             = "dc1"
 	adminCount, adminThreshold = 3, 2
+	consulTokenFile            = "consul.token"
 	commandTimeout             = "--timeout=1m"
 )
 
@@ -43,6 +45,7 @@ const (
 	relayStatusPortOffset = relayPortOffset + relaysPerAddress
 	DNSPortOffset         = 53
 	agentStatusPortOffset = 54
+	consulPortOffset      = 55
 	// ExamplePortOffset is the port of the example service. The ports above it are unused.
 	ExamplePortOffset = 80
 )
@@ -111,13 +114,17 @@ func (c *Cluster) Environment() []string {
 	for number := 1; number <= memberCount; number++ {
 		logURLs = append(logURLs, c.LogURL(number))
 	}
-	return []string{
+	variables := []string{
 		config.HostEnvironmentVariable + "=" + c.HostConfigPath(),
 		"SEPTET_DOMAIN=" + Domain,
 		"SEPTET_DNS=" + c.DNSAddress(),
 		"SEPTET_LOG_URLS=" + strings.Join(logURLs, " "),
 		"SEPTET_STATUS_URL=" + c.StatusURL(memberCount),
 	}
+	if token, err := os.ReadFile(c.Path("host", consulTokenFile)); err == nil {
+		variables = append(variables, "CONSUL_HTTP_ADDR="+c.Address(consulPortOffset), "CONSUL_HTTP_TOKEN="+strings.TrimSpace(string(token)))
+	}
+	return variables
 }
 
 // InitReplica creates the directory of the replica with a number from 1 to MaxReplicaNumber,
@@ -198,17 +205,27 @@ func (c *Cluster) writeHostConfig() error {
 		Name: ExampleInstance.Service, Instance: ExampleInstance.Instance, Address: c.Address(ExamplePortOffset),
 		Files: &config.Files{Directory: "../" + ExampleInstance.Service},
 	}}
-	// The directory's own path may be too long for a socket.
-	host.Agent.APISocket = fmt.Sprintf("/tmp/septet-dev-%.16s.sock", host.GenesisHash.String())
-	host.Claims = []config.ClaimRule{{User: strconv.Itoa(os.Geteuid()), Services: []string{"*"}}}
+	if _, err := disk.MakeDirectory(c.Path("host")); err != nil {
+		return err
+	}
+	if c.ServesAgentAPIs {
+		if err := c.enableAgentAPIs(&host); err != nil {
+			return err
+		}
+	}
 	encoded, err := host.Encode()
 	if err != nil {
 		return err
 	}
-	if _, err := disk.MakeDirectory(c.Path("host")); err != nil {
-		return err
-	}
 	return disk.WritePath(c.HostConfigPath(), encoded, 0o644)
+}
+
+func (c *Cluster) enableAgentAPIs(host *config.Host) error {
+	// The directory's own path may be too long for a socket.
+	host.Agent.APISocket = fmt.Sprintf("/tmp/septet-dev-%.16s.sock", host.GenesisHash.String())
+	host.Claims = []config.ClaimRule{{User: strconv.Itoa(os.Geteuid()), Services: []string{"*"}}}
+	host.Agent.ConsulListen, host.Agent.ConsulTokenFile = c.Address(consulPortOffset), consulTokenFile
+	return disk.WritePath(c.Path("host", consulTokenFile), []byte(rand.Text()+rand.Text()+"\n"), 0o600)
 }
 
 // writeEnvironment writes the shell file "env". It also appends the executable to PATH, where
@@ -226,7 +243,7 @@ func (c *Cluster) writeEnvironment() error {
 		fmt.Fprintf(&script, "export %s=%s\n", name, QuoteForShell(value))
 	}
 	fmt.Fprintf(&script, "command -v septet >/dev/null || export PATH=\"$PATH\":%s\n", QuoteForShell(c.Path("bin")))
-	return disk.WritePath(c.Path("env"), []byte(script.String()), 0o644)
+	return disk.WritePath(c.Path("env"), []byte(script.String()), 0o600)
 }
 
 // QuoteForShell returns value as one word of a POSIX shell.

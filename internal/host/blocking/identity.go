@@ -21,6 +21,7 @@ type IdentityConfig struct {
 	Address           string
 	Ports             []schema.NamedPort
 	Aliases           []string
+	Labels            schema.Labels
 	Lifetime          time.Duration
 	GenerateKey       func() (crypto.Signer, error)
 	Stored            *renewal.Credential
@@ -47,7 +48,8 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	if err := schema.ValidateLifetime("Lifetime", config.Lifetime); err != nil {
 		return nil, err
 	}
-	if err := (&schema.EndpointOptions{Ports: config.Ports, Aliases: config.Aliases}).Validate("any"); err != nil {
+	options := schema.EndpointOptions{Ports: config.Ports, Aliases: config.Aliases, Labels: config.Labels}
+	if err := options.Validate("any"); err != nil {
 		return nil, err
 	}
 	i := &Identity{client: c, config: config}
@@ -63,7 +65,7 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 		settings.OnIssue = i.startOnIssue
 	}
 	if c.RunOnLoop(func() {
-		if i.core = c.core.NewIdentity(settings, config.Ports); config.Address != "" {
+		if i.core = c.core.NewIdentity(settings, options); config.Address != "" {
 			i.core.SetAddress(config.Address, false)
 		}
 	}) != nil {

@@ -37,6 +37,7 @@ type Query struct {
 	Port       string
 	Datacenter string
 	Withdrawn  bool
+	Tag        string
 }
 
 // Answer is client.Answer, which documents it.
@@ -153,7 +154,7 @@ func (c *Client) wrapResolver(resolver *names.Resolver) *names.Blocking {
 
 // ConvertQuery returns the query of the resolver for q.
 func ConvertQuery(q Query) names.Query {
-	return names.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn}
+	return names.Query{Service: q.Service, Instance: q.Instance, All: q.All, AllowStale: q.AllowStale, Port: q.Port, Datacenter: q.Datacenter, Withdrawn: q.Withdrawn, Tag: q.Tag}
 }
 
 // ResolveRecord is Resolve with the resolver's own types.

@@ -12,7 +12,7 @@ import (
 // A SectionKind is part of the format: never renumber the kinds.
 type SectionKind uint8
 
-// The kinds other than Members exist from state version 2 on, and the last two from version 4 on.
+// The kinds other than Members exist from state version 2 on, and those after Alias from version 4 on.
 const (
 	// Members holds the endpoints that a lookup of the service returns.
 	Members SectionKind = iota
@@ -28,6 +28,11 @@ const (
 	// members. Their Label is the port or alias, a slash and the datacenter.
 	LocalPort
 	LocalAlias
+	// Tag holds the members that have the tag Label, and LocalTag is to it what LocalPort is to Port.
+	LocalTag
+	Tag
+	// Details holds the EndpointDetails of the members and the withdrawn endpoints that have labels.
+	Details
 )
 
 // A Section is one of the subtrees of a service.
@@ -41,11 +46,13 @@ func codeSection(c *wire.Codec, s *Section) {
 	c.String(&s.Label, 2*schema.MaxLabelLength+1)
 }
 
-// GetLocal returns the section with the endpoints of s that are in datacenter. The kind of s is Members, Port or Alias.
+// GetLocal returns the section with the endpoints of s that are in datacenter. The kind of s is Members, Port, Alias or Tag.
 func (s Section) GetLocal(datacenter string) Section {
 	switch s.Kind {
 	case Port:
 		return Section{LocalPort, s.Label + "/" + datacenter}
+	case Tag:
+		return Section{LocalTag, s.Label + "/" + datacenter}
 	case Alias:
 		return Section{LocalAlias, s.Label + "/" + datacenter}
 	default:
@@ -61,6 +68,8 @@ func (s Section) SplitLocal() (whole Section, datacenter string) {
 		return Section{}, s.Label
 	case LocalPort:
 		return Section{Port, label}, datacenter
+	case LocalTag:
+		return Section{Tag, label}, datacenter
 	case LocalAlias:
 		return Section{Alias, label}, datacenter
 	default:
@@ -90,13 +99,16 @@ func (s Section) GetSubtreeName(service string) string {
 	return string(appendSubtreeName(nil, service, s.Kind, s.Label))
 }
 
-func computeKey[T string | []byte](service, instance T, kind SectionKind, label T) trie.Key {
+func computeKey[T string | []byte](service, instance, address T, kind SectionKind, label T) trie.Key {
 	var buffers [2][256]byte
 	qualified := buffers[1][:0]
 	if kind.isOfAlias() {
 		qualified = append(append(qualified, service...), '/')
 	}
-	return hashName(appendSubtreeName(buffers[0][:0], service, kind, label), append(qualified, instance...))
+	if qualified = append(qualified, instance...); kind == Details && len(address) > 0 {
+		qualified = append(qualified, '/', address[0])
+	}
+	return hashName(appendSubtreeName(buffers[0][:0], service, kind, label), qualified)
 }
 
 // A Leaf is a value of the name trie. One in Members has the encoding of its Endpoint. A resolver of the first
@@ -131,7 +143,7 @@ func ParseLeaf(value string) (leaf Leaf, ok bool) {
 
 // GetKey returns the leaf's key.
 func (l *Leaf) GetKey() trie.Key {
-	return computeKey(l.Service, l.Instance, l.Section.Kind, l.Section.Label)
+	return computeKey(l.Service, l.Instance, l.Address, l.Section.Kind, l.Section.Label)
 }
 
 // DownHostService is the reserved service whose instances are the hosts that are marked down.

@@ -47,7 +47,7 @@ func hashName(service, instance []byte) trie.Key {
 func deriveKey(value []byte) trie.Key {
 	fields, _ := splitFields(value)
 	if suffix := fields[suffixField]; len(suffix) >= 2 {
-		return computeKey(fields[serviceField], fields[instanceField], SectionKind(suffix[0]), suffix[2:])
+		return computeKey(fields[serviceField], fields[instanceField], fields[addressField], SectionKind(suffix[0]), suffix[2:])
 	}
 	return hashName(fields[serviceField], fields[instanceField])
 }

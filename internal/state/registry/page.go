@@ -14,7 +14,7 @@ import (
 const PageSize = 512
 
 // maxProofLength admits PageSize registrations with the longest options.
-const maxProofLength = 2 << 20
+const maxProofLength = 6 << 20
 
 // A Page is a proven part of what is committed for one process.
 type Page struct {

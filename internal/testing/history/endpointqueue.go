@@ -142,10 +142,10 @@ func (t layout) countLeaves(l *lease, name string) int {
 	case isAlias && !isMember:
 		return 0
 	case !isMember:
-		return 1
+		return 1 + len(l.listDetailChunks())
 	case isAlias:
 		return copyCount
 	default:
-		return copyCount * (1 + len(l.ports))
+		return copyCount*(1+len(l.ports)+len(l.tags)) + len(l.listDetailChunks())
 	}
 }

@@ -299,6 +299,9 @@ func newSectionLeaf(kind byte, label string, name instanceName, address, datacen
 	if kind == sectionAlias || kind == sectionLocalAlias {
 		subtree, id = "@"+label, name.service+"/"+name.instance
 	}
+	if kind == sectionDetails {
+		id += "/" + address[:1]
+	}
 	service, instance := sha256.Sum256([]byte(subtree)), sha256.Sum256([]byte(id))
 	key := slices.Concat(service[:16], instance[:16])
 	input := slices.Concat([]byte{0}, key, []byte{1})

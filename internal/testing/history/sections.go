@@ -1,9 +1,12 @@
 package history
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -15,7 +18,12 @@ const (
 	sectionAlias
 	sectionLocalPort
 	sectionLocalAlias
+	sectionLocalTag
+	sectionTag
+	sectionDetails
 )
+
+var selectableTag = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?$`)
 
 // voteValidity is in milliseconds.
 const voteValidity = 30_000
@@ -31,6 +39,10 @@ type endpointOptions struct {
 	ports                    []namedPort
 	aliases                  []string
 	isAliasSubject           bool
+	// tags holds those that have a section.
+	tags []string
+	// labels is the encoding of the tags and the metadata, or empty.
+	labels string
 }
 
 func (d *decoder) readNameAndOptions() (instanceName, endpointOptions) {
@@ -38,7 +50,21 @@ func (d *decoder) readNameAndOptions() (instanceName, endpointOptions) {
 		return name, endpointOptions{}
 	}
 	readPort := func(d *decoder) namedPort { return namedPort{d.readLabel(), d.readUnsigned(2)} }
-	options := endpointOptions{d.readOptionalSenderID(), d.readPresence(), d.readPresence(), readList(d, 8, readPort), readList(d, 8, (*decoder).readLabel), d.readPresence()}
+	options := endpointOptions{sender: d.readOptionalSenderID()}
+	if start, hasLabels := bytes.CutPrefix(d.input, []byte{0xfe}); hasLabels {
+		d.input = start
+		for _, tag := range readList(d, 64, func(d *decoder) string { return d.readString(8192) }) {
+			if selectableTag.MatchString(tag) && !slices.Contains(options.tags, strings.ToLower(tag)) {
+				options.tags = append(options.tags, strings.ToLower(tag))
+			}
+		}
+		for range readList(d, 72, func(d *decoder) string { return d.readString(128) }) {
+			d.readString(8192)
+		}
+		options.labels = string(start[:len(start)-len(d.input)])
+	}
+	options.isMonitored, options.isUnhealthy = d.readPresence(), d.readPresence()
+	options.ports, options.aliases, options.isAliasSubject = readList(d, 8, readPort), readList(d, 8, (*decoder).readLabel), d.readPresence()
 	return d.readInstanceName(), options
 }
 
@@ -119,6 +145,9 @@ func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 	isLarge := m.stateVersion > 1 && len(members) > sampleSize
 	for instance, l := range m.leases[service] {
 		name := instanceName{service, instance}
+		for _, chunk := range l.listDetailChunks() {
+			leaves = append(leaves, newSectionLeaf(sectionDetails, "", name, chunk, l.holder.datacenter))
+		}
 		if members[instance] == nil {
 			if l.address != "" && l.holder != nil {
 				leaves = append(leaves, newSectionLeaf(sectionWithdrawn, "", name, l.address, l.holder.datacenter))
@@ -128,6 +157,11 @@ func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 		leaves = append(leaves, newTrieLeaf(name, l.address, l.holder.datacenter))
 		if isLarge {
 			leaves = append(leaves, newSectionLeaf(sectionLocal, l.holder.datacenter, name, l.address, l.holder.datacenter))
+		}
+		for _, tag := range l.tags {
+			if leaves = append(leaves, newSectionLeaf(sectionTag, tag, name, l.address, l.holder.datacenter)); isLarge {
+				leaves = append(leaves, newSectionLeaf(sectionLocalTag, tag+"/"+l.holder.datacenter, name, l.address, l.holder.datacenter))
+			}
 		}
 		for _, port := range l.ports {
 			address := fmt.Sprint(l.address[:strings.LastIndex(l.address, ":")+1], port.number)
@@ -147,4 +181,15 @@ func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 		leaves = append(leaves, newTrieLeaf(instanceName{"_dual-stack", service}, "", ""))
 	}
 	return leaves
+}
+
+// listDetailChunks returns the addresses of the leaves of l in sectionDetails.
+func (l *lease) listDetailChunks() (chunks []string) {
+	if l.address == "" || l.holder == nil || l.labels == "" {
+		return nil
+	}
+	for chunk := range slices.Chunk(slices.Concat([]byte{byte(len(l.holder.name))}, []byte(l.holder.name), []byte(l.labels)), 254) {
+		chunks = append(chunks, string(append([]byte{byte(len(chunks))}, chunk...)))
+	}
+	return chunks
 }

@@ -64,7 +64,7 @@ func (a *Agent) SetAddress(instance, address string, isUnhealthy bool) {
 		a.identities[instance] = a.NewIdentity(renewal.IdentityConfig{
 			Name:        schema.InstanceName{Service: a.Service, Instance: instance},
 			GenerateKey: func() (crypto.Signer, error) { return a.cluster.GenerateKey(), nil },
-		}, nil)
+		}, schema.EndpointOptions{})
 	}
 	a.identities[instance].SetAddress(address, isUnhealthy)
 }

@@ -1,0 +1,33 @@
+# Consul's HTTP API, tags and metadata
+
+Nomad, Prometheus and Traefik find services through Consul's HTTP API, so a team that replaced Consul's DNS still had to run Consul. A trace of the three against a real Consul showed eight calls.
+
+## Where tags and metadata go
+
+| Option | Result |
+|---|---|
+| In the member's leaf | Every resolver of a service would sync kilobytes of Traefik rules that it never reads. |
+| One long leaf in a section of its own | My first plan, since the codec admits 64 kB. But a mirror's page, a step and a delta are bounded by their number of leaves: 32,768 leaves of 8 kB are 256 MB in a reply of 16 MB, and 40 hosts could have stopped every relay. |
+| **Chunks of 254 bytes, each a leaf** | Chosen. No codec, bound or proof changes. An endpoint with the usual 100 bytes has one more leaf, and one without labels none. |
+
+A tag that is a DNS label also has a section, like a named port. Consul's `TAG.SERVICE` is the name of an instance here, so the form is `TAG.tag.SERVICE`. An underscore, as in SRV names, would make some
+clients refuse the address records. Only ASCII tags are put in lower case, since Unicode's tables change between Go versions and the Kelvin sign would become a `k`.
+
+## The list of all services
+
+The keys of the name trie are hashes, so only the whole trie proves a list. A catalog in the state machine would need a reference count for each service and tag, on every replica, for a call that a few hosts make.
+Making the listener imply a mirror would give one to each Nomad client. So the first such call starts a mirror, and the list follows its changed leaves.
+
+## Blocking queries
+
+The resolver allows 2,047 watches, and a service needs three sections. So no query has a watch: one goroutine checks the resolver's head every 20 ms while any is blocked, and then each query looks its service up again, which is a memory
+read. The first one rebuilds the result for the others. The index is the log size at which the agent first saw a result. A query blocks only if its index is equal, so one from another agent or from before a restart gets an answer at once.
+
+## Registrations
+
+Consul answers once its local file is written, and a refusal of its servers shows only in its log. Here the call first waits for the cluster, so that a name outside the grant is an error of the caller; without a quorum it does as Consul does.
+An ID is unique only on its node and can have 150 characters, so the instance is random and the ID travels as metadata, under the prefix that Consul reserves. So does `warning`, which is in DNS and not `passing`.
+
+Clients send every field that they know, mostly empty. Refusing unknown fields would refuse them all, and ignoring them would drop a script check or a sidecar silently. Empty ones are removed, and the rest is decoded strictly.
+
+No certificate means no renewal to extend the lease, so the registry repeats each endpoint three times per lifetime. It takes that from the CRL, which it has verified and which is logged again at each change of the parameter.
