@@ -152,7 +152,7 @@ const minLocalSubsetSize = 16
 
 // isSplitByDatacenter reports whether the endpoints of q, if they are many, are also held by datacenter from some state version on.
 func (q Query) isSplitByDatacenter() bool {
-	return q.Instance == "" && q.Datacenter == "" && !q.Withdrawn
+	return q.Instance == "" && q.Datacenter == "" && !q.Withdrawn && !q.Details
 }
 
 // HasLocalSections reports whether, under head, the endpoints of q are also held by datacenter.

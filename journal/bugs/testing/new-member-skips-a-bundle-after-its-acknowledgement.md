@@ -1,0 +1,8 @@
+# A new member lacked a bundle right after its activation
+
+`TestReplacingAllMembersKeepsTheLog` failed once, after a change of timing, with "bundle 2 (entries 512 to 767): not stored". That looked like a loss of the retained log.
+
+It was none. The log passed 768 entries between the last new member's acknowledgement and its activation. The test withholds entries, so that member reached the boundary by a snapshot, and lacked the
+bundle that had just been completed. It reported that, so the health margin was true, and the other six members held every entry. The test reads each log at once, and leaves the backfill no time.
+
+The test is unchanged, and passes unless a bundle ends in that interval.
