@@ -98,7 +98,7 @@ func resolveSections(ctx context.Context, resolver *names.Blocking, service stri
 		if err := uncached.Wait(); err != nil {
 			return sections, nil, err
 		}
-		if head = answers[0].Head; head.Tree == answers[1].Head.Tree && head.Tree == answers[2].Head.Tree {
+		if head = answers[0].Head; !slices.ContainsFunc(answers[1:], func(other names.Answer) bool { return other.Head.Tree != head.Tree }) {
 			return [3][]schema.Endpoint{answers[0].Endpoints, answers[1].Endpoints, answers[2].Endpoints}, head, nil
 		}
 	}

@@ -341,7 +341,7 @@ func (r *Registry) planChange(previous *registration, definition *serviceDefinit
 
 func (r *Registry) completeAddress(ctx context.Context, definition *serviceDefinition) (string, error) {
 	ip, err := netip.ParseAddr(definition.Address)
-	if definition.Address == "" {
+	if err != nil { // It is empty.
 		if ip, err = r.FindAddress(ctx); err != nil {
 			return "", fmt.Errorf("the service has no Address, and the host's is not known: %w", err)
 		}
