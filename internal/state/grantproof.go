@@ -11,34 +11,26 @@ import (
 // maxGrantProofLength admits three paths and a grant with schema.MaxGrantRules of each kind.
 const maxGrantProofLength = 1 << 17
 
-// A grantProof has the hints from which the verifier derives the selection of delta. They are empty if the key is not a host's.
+// A grantProof has the hints from which the verifier derives the selection of nodes. They are empty if the key is not a host's.
 type grantProof struct {
 	hostName, groupName string
-	delta               []byte
+	nodes               []byte
 }
 
 func (p *grantProof) Wire(c *wire.Codec) {
 	c.String(&p.hostName, schema.MaxLabelLength)
 	c.String(&p.groupName, schema.MaxLabelLength)
-	c.Bytes(&p.delta, maxGrantProofLength)
+	c.Bytes(&p.nodes, maxGrantProofLength)
 }
 
-func selectRecord(key trie.Key) trie.Selector {
-	return trie.Selector{Prefix: trie.NewPrefix(key, trie.KeyBits)}
+func selectRecord(key trie.Key) trie.Prefix {
+	return trie.NewPrefix(key, trie.KeyBits)
 }
 
 func (p *grantProof) makeSelection(hostKey schema.PublicKey) trie.Selection {
-	return trie.NewSelection(trie.Sample{}).Update([]trie.Selector{
+	return trie.NewSelection(
 		selectRecord(kindPrincipal.hashKey(hostKey[:])), selectRecord(kindHost.nameKey(p.hostName)), selectRecord(kindGroup.nameKey(p.groupName)),
-	}, nil)
-}
-
-// provenRecords is a recordSource in which every record outside the selection is absent.
-type provenRecords struct{ trie.Partial }
-
-func (p provenRecords) Get(key trie.Key) ([]byte, bool) {
-	leaves, _, _ := p.Select(selectRecord(key))
-	return leaves.Get(key)
+	)
 }
 
 // findHostByKey returns a zero record unless hostKey is enrolled.
@@ -56,7 +48,7 @@ func findHostByKey(records recordSource, hostKey schema.PublicKey) *host {
 func (v *View) ProveGrant(hostKey schema.PublicKey) (encoded []byte, err error) {
 	record := findHostByKey(v.records, hostKey)
 	proof := grantProof{hostName: record.Name, groupName: record.Group}
-	proof.delta, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: v.records, Selection: proof.makeSelection(hostKey)}, maxGrantProofLength)
+	proof.nodes, err = v.records.AppendProof(nil, proof.makeSelection(hostKey), maxGrantProofLength)
 	return wire.Marshal(&proof), err
 }
 
@@ -70,11 +62,10 @@ func CheckGrant(seal *schema.Seal, hostKey schema.PublicKey, encoded []byte) (*s
 	if err := wire.Unmarshal(encoded, &proof); err != nil {
 		return nil, err
 	}
-	partial, err := trie.CheckDelta(trie.Partial{}, proof.delta, seal.StateRoot, proof.makeSelection(hostKey))
+	records, err := trie.CheckProof(proof.nodes, seal.StateRoot, proof.makeSelection(hostKey))
 	if err != nil {
 		return nil, err
 	}
-	records := provenRecords{partial}
 	record := findHostByKey(records, hostKey)
 	if record.Name != proof.hostName || record.Group != proof.groupName {
 		return nil, fmt.Errorf("proof is of host %q in group %q, expected those of key %s", proof.hostName, proof.groupName, hostKey)

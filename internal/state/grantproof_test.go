@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -41,7 +40,7 @@ func TestGrantProofWithOtherHintsIsRejected(t *testing.T) {
 	view, key := h.getView(), h.deriveKey("h1")
 	for _, proof := range []grantProof{{}, {hostName: "h1"}, {hostName: "h1", groupName: "other"}, {hostName: "h2", groupName: "web"}, {hostName: "h2"}} {
 		var err error
-		proof.delta, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: view.records, Selection: proof.makeSelection(key)}, maxGrantProofLength)
+		proof.nodes, err = view.records.AppendProof(nil, proof.makeSelection(key), maxGrantProofLength)
 		h.requireNoError(err)
 		if grant, err := CheckGrant(new(view.Seal()), key, wire.Marshal(&proof)); err == nil {
 			t.Errorf("host %q and group %q prove the grant %+v", proof.hostName, proof.groupName, grant)

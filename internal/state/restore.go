@@ -133,16 +133,16 @@ func (r *Restorer) proveChunk(chunk *snapshotChunk) (*provenChunk, error) {
 // from crashing on a state that a colluding quorum has sealed.
 func checkChunk(chunk *snapshotChunk, root schema.Hash) (*provenChunk, error) {
 	selection := chunk.makeSelection()
-	partial, err := trie.CheckDelta(trie.Partial{}, chunk.proof, root, selection)
+	partial, err := trie.CheckProof(chunk.proof, root, selection)
 	if err != nil {
 		return nil, err
 	}
 	proven := &provenChunk{nextCursor: chunk.getNextCursor()}
 	content, expectedLast := 0, makeMaxKey()
-	for _, selector := range selection.Selectors() {
-		subtree, _, isProven := partial.Select(selector)
+	for _, prefix := range selection.Prefixes() {
+		subtree, isProven := partial.Select(prefix)
 		if !isProven {
-			return nil, fmt.Errorf("prefix %v is not proven", selector.Prefix)
+			return nil, fmt.Errorf("prefix %v is not proven", prefix)
 		}
 		if err := subtree.CheckStructure(); err != nil {
 			return nil, err

@@ -71,7 +71,7 @@ func (s *snapshotChunk) getNextCursor() SnapshotCursor {
 }
 
 func (s *snapshotChunk) makeSelection() trie.Selection {
-	return trie.NewSelection(trie.Sample{}).Update(trie.SelectRange(s.cursor.first, s.last), nil)
+	return trie.NewSelection(trie.SplitRange(s.cursor.first, s.last)...)
 }
 
 func makeMaxKey() trie.Key { return trie.Key(bytes.Repeat([]byte{0xff}, len(trie.Key{}))) }
@@ -107,7 +107,7 @@ func (v *View) EncodeSnapshotChunk(cursor SnapshotCursor) (encoded []byte, next 
 	chunk, source := v.findChunk(cursor)
 	const typicalLeafLength = 256
 	buffer := make([]byte, 0, min(source.Len()*typicalLeafLength, minChunkContent*3/2))
-	chunk.proof, err = trie.AppendDelta(buffer, trie.Version{}, trie.Version{Trie: source, Selection: chunk.makeSelection()}, maxChunkProofLength)
+	chunk.proof, err = source.AppendProof(buffer, chunk.makeSelection(), maxChunkProofLength)
 	if err != nil {
 		return nil, next, fmt.Errorf("encode snapshot chunk: %w", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -67,7 +66,7 @@ func TestSnapshotRefusesProvenButTinyChunk(t *testing.T) {
 	h := newHarness(t)
 	chunk := snapshotChunk{last: clusterKey}
 	var err error
-	chunk.proof, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: h.getView().records, Selection: chunk.makeSelection()}, maxChunkProofLength)
+	chunk.proof, err = h.getView().records.AppendProof(nil, chunk.makeSelection(), maxChunkProofLength)
 	h.requireNoError(err)
 	if err := h.newRestorer().AddChunk(wire.Marshal(&chunk)); err == nil || !strings.Contains(err.Error(), "chunk ends at") {
 		t.Fatalf("error is %v, expected one about the chunk's size", err)
@@ -85,7 +84,7 @@ func TestSnapshotRefusesProvenChunkWithAnExtraLeaf(t *testing.T) {
 		break
 	}
 	var err error
-	chunk.proof, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: records, Selection: chunk.makeSelection()}, maxChunkProofLength)
+	chunk.proof, err = records.AppendProof(nil, chunk.makeSelection(), maxChunkProofLength)
 	h.requireNoError(err)
 	err = h.newRestorer().AddChunk(wire.Marshal(&chunk))
 	if err == nil || !strings.Contains(err.Error(), "chunk ends at") {

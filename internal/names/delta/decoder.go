@@ -2,7 +2,6 @@ package delta
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -185,7 +184,7 @@ func (d *decoder) decodeLeaf(h, known *header) {
 	}
 	leaf := d.output[start:]
 	value := leaf[valueOffset:]
-	leaf[0], *leaf.getHash() = kindLeaf, hashLeaf(&key, value)
+	leaf[0], *leaf.getHash() = kindLeaf, trie.HashLeaf(&key, value)
 	copy(leaf[hashEnd:], key[prefixLength:])
 	binary.LittleEndian.PutUint16(leaf[valueLengthOffset:], uint16(len(value)))
 	d.valueLength, d.reference = d.valueLength+len(value), append(d.reference[:0], value...)
@@ -253,7 +252,7 @@ func (d *decoder) decodeInner(c cursor, h *header, base baseNode[storedNode], sa
 	if sameHeader != nil && h.leafCount == sameHeader.leafCount && *leftHash == *leftBase.node.getHash() && *rightHash == *rightBase.node.getHash() {
 		*inner.getHash() = *base.node.getHash()
 	} else {
-		*inner.getHash() = hashInner(h, leftHash, rightHash)
+		*inner.getHash() = trie.HashInner(&h.key, h.depth, h.leafCount, leftHash, rightHash)
 	}
 	inner[0], inner[depthOffset] = kindInner, byte(h.depth)
 	binary.LittleEndian.PutUint32(inner[countOffset:], uint32(h.leafCount))
@@ -263,16 +262,4 @@ func (d *decoder) decodeInner(c cursor, h *header, base baseNode[storedNode], sa
 		first := inner.findFirstTerminal()
 		d.output = d.output[:len(d.output)-len(first)+first.getLength()]
 	}
-}
-
-func hashLeaf(key *trie.Key, value []byte) schema.Hash {
-	return sha256.Sum256(append(append(make([]byte, 1, 256), key[:]...), value...))
-}
-
-func hashInner(h *header, left, right *schema.Hash) schema.Hash {
-	var input [102]byte
-	input[0], *(*trie.Key)(input[1:]), input[33] = 1, h.key, byte(h.depth)
-	binary.BigEndian.PutUint32(input[34:], uint32(h.leafCount))
-	*(*schema.Hash)(input[38:]), *(*schema.Hash)(input[70:]) = *left, *right
-	return sha256.Sum256(input[:])
 }

@@ -293,7 +293,7 @@ func (m *Mirror) computeRoot(rest []restSubtree) schema.Hash {
 			subtree := rest[len(rest)-1]
 			right, depth, leafCount, rest = subtree.hash, int(subtree.depth), leafCount+int(subtree.leafCount), rest[:len(rest)-1]
 		}
-		hash = hashInner(&header{trie.NewPrefix(last, depth).First(), depth, leafCount}, &left, &right)
+		hash = trie.HashInner(new(trie.NewPrefix(last, depth).First()), depth, leafCount, &left, &right)
 	}
 	return hash
 }

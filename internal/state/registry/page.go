@@ -25,33 +25,33 @@ type Page struct {
 	Next *schema.Hash
 }
 
-// A pageProof has the hints from which the verifier derives the selection of delta. Both are zero without an incarnation.
+// A pageProof has the hints from which the verifier derives the selection of nodes. Both are zero without an incarnation.
 type pageProof struct {
 	index uint32
 	last  trie.Key
-	delta []byte
+	nodes []byte
 }
 
 func (p *pageProof) Wire(c *wire.Codec) {
 	wire.Uint32(c, &p.index)
 	c.Fixed(p.last[:])
-	c.Bytes(&p.delta, maxProofLength)
+	c.Bytes(&p.nodes, maxProofLength)
 }
 
-func selectKey(key trie.Key) trie.Selector {
-	return trie.Selector{Prefix: trie.NewPrefix(key, trie.KeyBits)}
+func selectKey(key trie.Key) trie.Prefix {
+	return trie.NewPrefix(key, trie.KeyBits)
 }
 
-func (p *pageProof) selectRegistrations(first schema.Hash) []trie.Selector {
-	return trie.SelectRange(MakeRegistrationKey(p.index, first), p.last)
+func (p *pageProof) selectRegistrations(first schema.Hash) []trie.Prefix {
+	return trie.SplitRange(MakeRegistrationKey(p.index, first), p.last)
 }
 
 func (p *pageProof) makeSelection(processKey trie.Key, first schema.Hash) trie.Selection {
-	selectors := []trie.Selector{selectKey(processKey)}
+	prefixes := []trie.Prefix{selectKey(processKey)}
 	if p.last != (trie.Key{}) {
-		selectors = append(p.selectRegistrations(first), selectKey(processKey), selectKey(MakeIncarnationKey(p.index)))
+		prefixes = append(p.selectRegistrations(first), selectKey(processKey), selectKey(MakeIncarnationKey(p.index)))
 	}
-	return trie.NewSelection(trie.Sample{}).Update(selectors, nil)
+	return trie.NewSelection(prefixes...)
 }
 
 func makeLastRegistrationKey(index uint32) trie.Key {
@@ -77,7 +77,7 @@ func ProvePage(records trie.Trie, hostKey schema.PublicKey, process string, firs
 		}
 	}
 	var err error
-	proof.delta, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: records, Selection: proof.makeSelection(processKey, first)}, maxProofLength)
+	proof.nodes, err = records.AppendProof(nil, proof.makeSelection(processKey, first), maxProofLength)
 	if err != nil {
 		return nil, err
 	}
@@ -91,23 +91,19 @@ func CheckPage(stateRoot schema.Hash, hostKey schema.PublicKey, process string, 
 		return nil, err
 	}
 	processKey := MakeProcessKey(hostKey, process)
-	partial, err := trie.CheckDelta(trie.Partial{}, proof.delta, stateRoot, proof.makeSelection(processKey, first))
+	partial, err := trie.CheckProof(proof.nodes, stateRoot, proof.makeSelection(processKey, first))
 	if err != nil {
 		return nil, err
 	}
-	getValue := func(key trie.Key) ([]byte, bool) {
-		leaves, _, _ := partial.Select(selectKey(key)) // a Partial proves its selection
-		return leaves.Get(key)
-	}
-	value, found := getValue(processKey)
+	value, found := partial.Get(processKey)
 	if !found {
 		return new(Page), nil
 	}
-	if !bytes.Equal(value, wire.Marshal(&Reference{proof.index})) || !GetRegistrationPrefix(proof.index).Contains(selectKey(proof.last).Prefix) {
+	if !bytes.Equal(value, wire.Marshal(&Reference{proof.index})) || !GetRegistrationPrefix(proof.index).Contains(selectKey(proof.last)) {
 		return nil, fmt.Errorf("page is of index %d and ends at key %x, which do not belong to process %q", proof.index, proof.last, process)
 	}
 	page := &Page{Incarnation: new(Incarnation)}
-	value, _ = getValue(MakeIncarnationKey(proof.index))
+	value, _ = partial.Get(MakeIncarnationKey(proof.index))
 	if err := errors.Join(wire.Unmarshal(value, page.Incarnation), page.decodeRegistrations(partial, &proof, first)); err != nil {
 		return nil, err
 	}
@@ -115,8 +111,8 @@ func CheckPage(stateRoot schema.Hash, hostKey schema.PublicKey, process string, 
 }
 
 func (p *Page) decodeRegistrations(partial trie.Partial, proof *pageProof, first schema.Hash) error {
-	for _, selector := range proof.selectRegistrations(first) {
-		leaves, _, _ := partial.Select(selector)
+	for _, prefix := range proof.selectRegistrations(first) {
+		leaves, _ := partial.Select(prefix)
 		for _, value := range leaves.All() {
 			var registration Registration
 			if err := wire.Unmarshal(value, &registration); err != nil {

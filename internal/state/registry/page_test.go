@@ -70,7 +70,7 @@ func TestProvenButWrongPageIsRejected(t *testing.T) {
 		"the next process included": {last: makeLastRegistrationKey(1)},
 	} {
 		var err error
-		proof.delta, err = trie.ProveDelta(trie.Version{}, trie.Version{Trie: records, Selection: proof.makeSelection(MakeProcessKey(hostKey, "p0"), schema.Hash{})}, maxProofLength)
+		proof.nodes, err = records.AppendProof(nil, proof.makeSelection(MakeProcessKey(hostKey, "p0"), schema.Hash{}), maxProofLength)
 		if err != nil {
 			t.Fatal(err)
 		}

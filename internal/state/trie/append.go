@@ -36,7 +36,7 @@ func (b *builder) appendSubtree(low, high node) node {
 }
 
 // CheckStructure returns an error unless the inner nodes of t are those that its leaves determine.
-// CheckDelta shows that only if the signer of the root is correct.
+// CheckProof shows that only if the signer of the root is correct.
 func (t Trie) CheckStructure() error {
 	defer t.pin.KeepAlive()
 	return t.root.checkStructure()

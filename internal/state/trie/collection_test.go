@@ -64,13 +64,13 @@ func compareNodes(actual Node, expected *referenceNode) error {
 }
 
 func copyThroughProof(t Trie, prefix Prefix) (Trie, error) {
-	selection := Selection{}.Update([]Selector{{Prefix: prefix}}, nil)
-	proof, err := ProveDelta(Version{}, Version{t, selection}, 64<<20)
+	selection := NewSelection(prefix)
+	proof, err := t.AppendProof(nil, selection, 64<<20)
 	if err != nil {
 		return Trie{}, err
 	}
-	partial, err := CheckDelta(Partial{}, proof, t.Root(), selection)
-	leaves, _, _ := partial.Select(Selector{Prefix: prefix})
+	partial, err := CheckProof(proof, t.Root(), selection)
+	leaves, _ := partial.Select(prefix)
 	return leaves, err
 }
 

@@ -1,9 +1,41 @@
 package trie
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
 	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/schema"
 )
+
+// HashLeaf returns the hash of the leaf that maps key to value.
+func HashLeaf(key *Key, value []byte) schema.Hash {
+	return sha256.Sum256(appendLeafInput(make([]byte, 0, 256), key, value))
+}
+
+// HashInner returns the hash of an inner node, whose key must be zero after depth bits.
+func HashInner(key *Key, depth, leafCount int, left, right *schema.Hash) schema.Hash {
+	return sha256.Sum256(appendInnerInput(make([]byte, 0, innerInputLength), key, depth, leafCount, left, right))
+}
+
+func appendLeafInput(output []byte, key *Key, value []byte) []byte {
+	return append(append(append(output, byte(kindLeaf)), key[:]...), value...)
+}
+
+// innerInputLength is that of the kind, the key, the depth, the leaf count and the hashes of the children.
+const innerInputLength = 1 + KeyBits/8 + 1 + 4 + 2*sha256.Size
+
+func appendInnerInput(output []byte, key *Key, depth, leafCount int, left, right *schema.Hash) []byte {
+	output = slices.Grow(output, innerInputLength)
+	input := (*[innerInputLength]byte)(output[len(output):cap(output)])
+	input[0], input[33] = byte(kindInner), byte(depth)
+	binary.BigEndian.PutUint32(input[34:], uint32(leafCount))
+	// Through the temporaries, the compiler copies without a call.
+	prefix, leftHash, rightHash := *key, *left, *right
+	*(*Key)(input[1:]), *(*schema.Hash)(input[38:]), *(*schema.Hash)(input[70:]) = prefix, leftHash, rightHash
+	return output[:len(output)+innerInputLength]
+}
 
 // A hasher sets the hashes of new nodes level by level, so that each call of batchhash has many independent messages.
 type hasher struct {
@@ -46,9 +78,10 @@ func (h *hasher) hashGroup(group []*header) {
 	h.inputs.Reset()
 	for _, n := range group {
 		if n.kind == kindLeaf {
-			h.inputs.Bytes = n.appendLeafInput(h.inputs.Bytes)
+			h.inputs.Bytes = appendLeafInput(h.inputs.Bytes, n.getLongKey(), n.getValue())
 		} else {
-			h.inputs.Bytes = n.appendInnerInput(h.inputs.Bytes, &n.getChild(0).hash, &n.getChild(1).hash)
+			key := n.getKey()
+			h.inputs.Bytes = appendInnerInput(h.inputs.Bytes, &key, int(n.depth), int(n.leafCount), &n.getChild(0).hash, &n.getChild(1).hash)
 		}
 		h.inputs.EndMessage()
 	}

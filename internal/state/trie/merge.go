@@ -54,7 +54,7 @@ func (t Trie) Apply(updates []Update) Trie {
 	return applied
 }
 
-// A merger is the part of an Apply that runs on one goroutine.
+// A merger creates the nodes of a CheckProof, or of the part of an Apply that runs on one goroutine.
 type merger struct {
 	builder
 	// Each new node passes through the hasher, which must be flushed before the node leaves the goroutine.

@@ -1,10 +1,8 @@
 package trie
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"github.com/lomafreight/septet/internal/base/arena"
@@ -48,8 +46,7 @@ var (
 	_ [arena.LongBranchLength]byte  = [unsafe.Sizeof(longHeader{})]byte{}
 )
 
-// A node is valid while a pin holds it. The zero node is nil. One with a header and no ref is outside the arena,
-// and cannot be a child.
+// A node is valid while a pin holds it. The zero node is nil.
 type node struct {
 	*header
 	ref arena.Ref
@@ -126,32 +123,18 @@ func (n *header) countLeaves() int {
 	return int(n.leafCount)
 }
 
-// A builder creates nodes, in the arena unless isDiscarding.
-type builder struct {
-	arena.Allocator
-	isDiscarding bool
-}
-
-func (b *builder) allocateNode(kind nodeKind, length int) node {
-	switch {
-	case b.isDiscarding:
-		return node{header: (*header)(unsafe.Pointer(unsafe.SliceData(make([]uint64, (length+7)/8))))}
-	case kind == kindInner:
-		return loadNode(b.AllocateBranch(length))
-	default:
-		return loadNode(b.AllocateData(length))
-	}
-}
+// A builder creates nodes.
+type builder struct{ arena.Allocator }
 
 func (b *builder) newPruned(hash *schema.Hash) node {
-	n := b.allocateNode(kindPruned, arena.ShortBranchLength)
+	n := loadNode(b.AllocateData(arena.ShortBranchLength))
 	*n.header = header{kind: kindPruned, hash: *hash}
 	return n
 }
 
 // newLeaf copies value, and does not set the hash.
 func (b *builder) newLeaf(key *Key, value []byte) node {
-	n := b.allocateNode(kindLeaf, arena.LongBranchLength+len(value))
+	n := loadNode(b.AllocateData(arena.LongBranchLength + len(value)))
 	n.children, n.leafCount, n.depth, n.kind = arena.Children{arena.Ref(len(value))}, 1, KeyBits, kindLeaf
 	*n.getLongKey() = *key
 	copy(n.getValue(), value)
@@ -161,10 +144,10 @@ func (b *builder) newLeaf(key *Key, value []byte) node {
 // newInner sets neither the children nor the hash.
 func (b *builder) newInner(prefix *Prefix, leafCount uint32) (n node) {
 	if prefix.length > headBits {
-		n = b.allocateNode(kindInner, arena.LongBranchLength)
+		n = loadNode(b.AllocateBranch(arena.LongBranchLength))
 		*n.getLongKey() = prefix.key
 	} else {
-		n = b.allocateNode(kindInner, arena.ShortBranchLength)
+		n = loadNode(b.AllocateBranch(arena.ShortBranchLength))
 		n.keyHead = [headBits / 8]byte(prefix.key[:])
 	}
 	n.leafCount, n.depth, n.kind = leafCount, prefix.length, kindInner
@@ -174,10 +157,10 @@ func (b *builder) newInner(prefix *Prefix, leafCount uint32) (n node) {
 // copyInner returns a copy of an inner node.
 func (b *builder) copyInner(original node) (n node) {
 	if original.depth > headBits {
-		n = b.allocateNode(kindInner, arena.LongBranchLength)
+		n = loadNode(b.AllocateBranch(arena.LongBranchLength))
 		*(*longHeader)(unsafe.Pointer(n.header)) = *(*longHeader)(unsafe.Pointer(original.header))
 	} else {
-		n = b.allocateNode(kindInner, arena.ShortBranchLength)
+		n = loadNode(b.AllocateBranch(arena.ShortBranchLength))
 		*n.header = *original.header
 	}
 	return n
@@ -186,44 +169,9 @@ func (b *builder) copyInner(original node) (n node) {
 // newParent returns the inner node at prefix above two complete nodes.
 func (b *builder) newParent(prefix Prefix, left, right node) node {
 	n := b.newInner(&prefix, left.leafCount+right.leafCount)
-	n.setChildren(left, right)
+	n.children, n.hash = arena.Children{left.ref, right.ref}, HashInner(&prefix.key, prefix.Len(), int(n.leafCount), &left.hash, &right.hash)
 	return n
 }
 
 // finish returns the Trie at root. The caller must keep alive, until then, each Trie whose nodes it has used.
 func (b *builder) finish(root node) Trie { return Trie{root, b.Finish(root.ref)} }
-
-// setChildren also sets the hash, from theirs.
-func (n *header) setChildren(left, right node) {
-	n.children = arena.Children{left.ref, right.ref}
-	var buffer [innerInputLength]byte
-	n.hash = sha256.Sum256(n.appendInnerInput(buffer[:0], &left.hash, &right.hash))
-}
-
-// innerInputLength is that of the kind, the key, the depth, the leaf count and the hashes of the children.
-const innerInputLength = 1 + KeyBits/8 + 1 + 4 + 2*sha256.Size
-
-func (n *header) appendInnerInput(output []byte, left, right *schema.Hash) []byte {
-	output = slices.Grow(output, innerInputLength)
-	input := (*[innerInputLength]byte)(output[len(output):cap(output)])
-	input[0], input[33] = byte(kindInner), byte(n.depth)
-	if n.depth > headBits {
-		*(*Key)(input[1:]) = *n.getLongKey()
-	} else {
-		*(*[16]byte)(input[1:]), *(*[16]byte)(input[17:]) = n.keyHead, [16]byte{}
-	}
-	binary.BigEndian.PutUint32(input[34:], n.leafCount)
-	*(*schema.Hash)(input[38:]) = *left
-	*(*schema.Hash)(input[70:]) = *right
-	return output[:len(output)+innerInputLength]
-}
-
-// appendLeafInput appends the kind, the key and the value.
-func (n *header) appendLeafInput(input []byte) []byte {
-	return append(append(append(input, byte(kindLeaf)), n.getLongKey()[:]...), n.getValue()...)
-}
-
-func (n *header) hashLeaf() {
-	var buffer [384]byte
-	n.hash = sha256.Sum256(n.appendLeafInput(buffer[:0]))
-}

@@ -82,10 +82,6 @@ func prefetchUpdates(n node, updates []sortedUpdate) {
 	advanceWalks(walks[:len(updates)], true)
 }
 
-func (n *header) prefetchChildren() {
-	runtime.KeepAlive(n.getChild(0).loadHeader() | n.getChild(1).loadHeader())
-}
-
 // prefetchSubtree loads the first nodes below root breadth first.
 func prefetchSubtree(root node) {
 	var buffer [2 * maxPrefetchedLeaves]*header

@@ -2,8 +2,7 @@
 //
 // An inner node commits to the prefix that its keys share, to its leaf count and to its two
 // children, so a path from the root proves presence, absence and completeness under any prefix.
-// A Partial is a verified copy of the parts that a Selection names, and a delta moves it from one
-// version and Selection to another.
+// A Partial is a verified copy of the parts that a Selection names.
 //
 // Invariants: the root hash is a function of the contents alone, not of the order of updates. A
 // Trie never changes, shares its nodes with the versions derived from it, and is safe for
@@ -11,7 +10,7 @@
 //
 // The nodes are in the arena. A Trie or Partial has the pin of its version, so holding the value is all that a
 // reader does, and it retains no other version. Each exported function keeps the pins of its arguments alive until its
-// last read, and returns copies of values: no pointer into the arena leaves the package, except for the duration of a call of a LeafCodec.
+// last read, and returns copies of values: no pointer into the arena leaves the package.
 package trie
 
 import (
