@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+	"io"
 	"math"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -40,10 +42,19 @@ func (i *Image) Restore(genesis *schema.Genesis) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, chunk := range i.Chunks {
-		if err := restorer.AddChunk(chunk); err != nil {
-			return nil, err
+	chunks := i.Chunks
+	err = restorer.AddRemainingChunks(func() (chunk []byte, err error) {
+		if len(chunks) == 0 {
+			return nil, io.ErrUnexpectedEOF
 		}
+		chunk, chunks = chunks[0], chunks[1:]
+		return chunk, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(chunks) > 0 {
+		return nil, fmt.Errorf("image has %d chunks after the last", len(chunks))
 	}
 	return restorer.Finish()
 }
