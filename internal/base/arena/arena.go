@@ -11,6 +11,7 @@ package arena
 
 import (
 	"sync"
+	"time"
 	"unsafe"
 )
 
@@ -50,13 +51,14 @@ type heap struct {
 
 	// roots has every Pin that no collection has found unreachable.
 	roots []root
-	// allocatedLength counts the bytes since the start of the last collection. The next one starts at triggerLength.
-	allocatedLength, triggerLength int
-	isCollectionScheduled          bool
-	statistics                     Statistics
+	// allocatedLength counts the bytes since the start of the last collection. At nextCheckLength, another may be due.
+	allocatedLength, nextCheckLength int
+	idleAt                           time.Time
+	isCollectionScheduled            bool
+	statistics                       Statistics
 }
 
-var global = heap{pages: []*page{nil}, triggerLength: minTriggerLength}
+var global = heap{pages: []*page{nil}}
 
 // Statistics describe the arena.
 type Statistics struct {

@@ -7,11 +7,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A collection starts when the bytes allocated since the last one reach a fraction of Go's heap goal. So the garbage
-// in the arena follows GOGC and GOMEMLIMIT, and the cost of a collection per allocated byte is constant.
-const minTriggerLength, heapGoalDivisor = 4 << 20, 10
+// in the arena follows GOGC and GOMEMLIMIT, and the cost of a collection per allocated byte is constant. The fraction is
+// smaller once idleFactor times the duration of the last one has passed, so only a burst trades memory for processor time.
+const (
+	minTriggerLength                  = 4 << 20
+	burstGoalDivisor, idleGoalDivisor = 10, 40
+	idleFactor                        = 16
+)
 
 // collector is the state that passes from one collection to the next.
 var collector struct {
@@ -33,11 +39,11 @@ const PoisonByte = 0xdb
 func Collect() { global.collect(true) }
 
 func (h *heap) scheduleCollection() {
-	if h.isCollectionScheduled || h.allocatedLength < h.triggerLength {
+	if h.isCollectionScheduled || h.allocatedLength < h.nextCheckLength {
 		return
 	}
-	// The goal may have grown since the last collection.
-	if h.triggerLength = computeTriggerLength(); h.allocatedLength < h.triggerLength {
+	if h.allocatedLength < computeTriggerLength(time.Now().After(h.idleAt)) {
+		h.nextCheckLength = h.allocatedLength + minTriggerLength/4
 		return
 	}
 	h.isCollectionScheduled = true
@@ -56,9 +62,13 @@ func readMetric(name string) uint64 {
 	return samples[0].Value.Uint64()
 }
 
-func computeTriggerLength() int {
+func computeTriggerLength(isIdle bool) int {
 	const maxTriggerLength = 1 << 30 // with GOGC=off, the goal is unbounded
-	return int(min(max(readMetric("/gc/heap/goal:bytes")/heapGoalDivisor, minTriggerLength), maxTriggerLength))
+	divisor := uint64(burstGoalDivisor)
+	if isIdle {
+		divisor = idleGoalDivisor
+	}
+	return int(min(max(readMetric("/gc/heap/goal:bytes")/divisor, minTriggerLength), maxTriggerLength))
 }
 
 // collect holds h.mutex only to list the pages and roots, and to sweep. Marking needs no barrier, because
@@ -66,6 +76,7 @@ func computeTriggerLength() int {
 func (h *heap) collect(isExact bool) {
 	collector.mutex.Lock()
 	defer collector.mutex.Unlock()
+	start := time.Now()
 	// Only Go's collector finds the unreachable Pins. If it has run several times, it has found most.
 	const cycleMetric, minGoCycles = "/gc/cycles/total:gc-cycles", 3
 	if isExact || readMetric(cycleMetric) < collector.goCycleCount+minGoCycles {
@@ -80,6 +91,9 @@ func (h *heap) collect(isExact bool) {
 		m.poisonGarbage()
 	}
 	h.sweep(m)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.idleAt = time.Now().Add(idleFactor * time.Since(start))
 }
 
 // A marking is the state of one collection.
@@ -105,7 +119,7 @@ func (h *heap) startMarking() *marking {
 	m := &marking{candidates: make([]*page, 0, pageCount), marks: make([]bitmap, 0, pageCount+sparePageCount)}
 
 	h.mutex.Lock()
-	h.roots, h.allocatedLength = append(earlier, h.roots...), 0
+	h.roots, h.allocatedLength, h.nextCheckLength = append(earlier, h.roots...), 0, 0
 	roots := h.roots
 	m.marks, m.hasBranches = slices.Grow(m.marks, len(h.pages))[:len(h.pages)], make([]bool, len(h.pages))
 	for number, p := range h.pages {
@@ -192,7 +206,6 @@ func (h *heap) sweep(m *marking) {
 			h.offerPage(p)
 		}
 	}
-	h.triggerLength = computeTriggerLength()
-	h.dropUnusedRegions(h.triggerLength)
+	h.dropUnusedRegions(computeTriggerLength(false))
 	h.statistics.CollectionCount++
 }
