@@ -169,6 +169,9 @@ func (v *View) PendingMembers() []schema.Member {
 // and otherwise nil. Profile().EncodeRootTBS gives the bytes to sign.
 func (v *View) UnpublishedRoot() *LoggedRoot { return v.cluster.findUnpublishedRoot() }
 
+// CountLeaves returns the number of leaves in both tries, which a snapshot holds.
+func (v *View) CountLeaves() int { return v.records.Len() + v.names.Len() }
+
 // CountHosts returns the number of host records.
 func (v *View) CountHosts() int { return v.records.Subtree(kindHost.prefix()).Len() }
 

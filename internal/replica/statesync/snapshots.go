@@ -13,10 +13,12 @@ import (
 
 const (
 	// A snapshot is due when replay since the last would cost about a second, counting a batch as
-	// batchReplayCost entries. A backlog of requests postpones it, up to a factor.
-	snapshotReplayCost  = 100_000
-	batchReplayCost     = 8
-	maxSnapshotDeferral = 8
+	// batchReplayCost entries. A backlog of requests postpones it, up to a factor. A large state waits for one entry
+	// per leavesPerReplayedEntry leaves, which bounds the bytes written for each entry. See journal/churn-state.md.
+	snapshotReplayCost     = 100_000
+	leavesPerReplayedEntry = 32
+	batchReplayCost        = 8
+	maxSnapshotDeferral    = 8
 	// snapshotScrubRate, in bytes per second, takes about a thousandth of a core.
 	snapshotScrubRate = 1 << 20
 	// maxSaveDelay bounds the backoff after a full disk. Each attempt briefly takes all the free space.
@@ -56,7 +58,7 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 	head, view := m.GetCommitted()
 	switch {
 	case m.isRunning || head == nil:
-	case m.Scheduler.Now() >= m.nextSave && m.isSnapshotDue(head, view.Parameters().Retention):
+	case m.Scheduler.Now() >= m.nextSave && m.isSnapshotDue(head, view.CountLeaves(), view.Parameters().Retention):
 		m.isRequired = false
 		prune := m.preparePrune()
 		m.saveAndPrune(func() error {
@@ -74,7 +76,7 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 }
 
 // isSnapshotDue is also true at the start of each retention period.
-func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, retention time.Duration) bool {
+func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, leafCount int, retention time.Duration) bool {
 	if head.Size <= m.savedSize {
 		return m.isRequired && head.Size == m.savedSize
 	}
@@ -82,6 +84,7 @@ func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, retention time.Du
 	if m.IsBusy() {
 		threshold *= maxSnapshotDeferral
 	}
+	threshold = max(threshold, int64(leafCount/leavesPerReplayedEntry))
 	replayCost := head.Size - m.savedSize + batchReplayCost*int64(head.Seal.Slot-m.savedSeal.Slot)
 	return m.isRequired || replayCost >= threshold || ledger.GetPeriod(head.Seal.Age, retention) != ledger.GetPeriod(m.savedSeal.Age, retention)
 }
