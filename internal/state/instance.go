@@ -112,13 +112,34 @@ func (i *issuedCertificate) Wire(c *wire.Codec) {
 // that a host has released.
 type certificatePage struct {
 	Certificates []issuedCertificate
-	// Service is that of the released instance, from state version 3 on.
-	Service string
+	pageServices
+}
+
+// pageServices names the services of released certificates.
+type pageServices struct {
+	// Service is that of all, in state version 3. From version 4 on, Services has that of each.
+	Service  string
+	Services immutableList[serviceName]
+}
+
+type serviceName string
+
+func (s *serviceName) Wire(c *wire.Codec) { c.String((*string)(s), schema.MaxServiceLength) }
+
+// getService returns "" if the page does not record the service of the certificate at position.
+func (p *certificatePage) getService(position int) string {
+	if services := p.Services.listElements(); position < len(services) {
+		return string(services[position])
+	}
+	return p.Service
 }
 
 func (p *certificatePage) Wire(c *wire.Codec) {
 	wire.List(c, &p.Certificates, certificatesPerPage)
-	wire.Extension(c, &p.Service, func(c *wire.Codec, service *string) { c.String(service, schema.MaxServiceLength) })
+	wire.Extension(c, &p.pageServices, func(c *wire.Codec, e *pageServices) {
+		c.String(&e.Service, schema.MaxServiceLength)
+		wire.Extension(c, &e.Services, func(c *wire.Codec, list *immutableList[serviceName]) { wireImmutableList(c, list, certificatesPerPage) })
+	})
 }
 
 func (p *certificatePage) getDeadline() (deadline time.Duration) {
@@ -134,10 +155,14 @@ func makeInstanceKey(name schema.InstanceName) trie.Key {
 }
 
 // makePagePrefix returns the first 24 bytes of the keys of the pages of the instance or host with key. The
-// index of a page's first certificate follows.
+// index of a page's first certificate follows, or the number of an open page.
 func makePagePrefix(key trie.Key) []byte {
 	key[0] = byte(kindCertificatePage)
 	return key[:24]
+}
+
+func makePageKey(ownerKey trie.Key, number uint64) trie.Key {
+	return trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(ownerKey), number))
 }
 
 // loadInstance returns the record of name, or a new one if found is false.
@@ -231,7 +256,7 @@ func (i *instance) compareExpiries(a, b issuedCertificate) int {
 
 // storeCertificatePage adds a page to the instance or host with ownerKey.
 func (t *transaction) storeCertificatePage(ownerKey trie.Key, page *certificatePage) {
-	key := trie.Key(binary.BigEndian.AppendUint64(makePagePrefix(ownerKey), uint64(page.Certificates[0].Index)))
+	key := makePageKey(ownerKey, uint64(page.Certificates[0].Index))
 	t.storeRecord(key, page)
 	t.indexes.addTimer(page.getDeadline(), key)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/state/registry"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -58,18 +59,50 @@ func (t *transaction) checkOperatorRemoval(request *VerifiedRequest, target *ins
 
 func (t *transaction) releaseLease(request *VerifiedRequest, target *instance) {
 	if target.Host != "" {
-		for certificates := range slices.Chunk(t.listLeaseCertificates(target), certificatesPerPage) {
-			page := &certificatePage{Certificates: certificates}
-			if t.rules.ScopesReleasedCertificates {
-				page.Service = target.Name.Service
-			}
-			t.storeCertificatePage(kindHost.nameKey(target.Host), page)
-		}
+		t.storeReleasedCertificates(kindHost.nameKey(target.Host), target.Name.Service, t.listLeaseCertificates(target))
 	}
 	// A withheld renewal must not take the lease again.
 	target.ReleaseIndex, target.Sequence = t.getNextIndex(), computeMaxSequenceBefore(t.getNextIndex())
 	t.endLease(target)
 	t.recordInstanceRequest(request, target)
+}
+
+func (t *transaction) storeReleasedCertificates(hostKey trie.Key, service string, certificates []issuedCertificate) {
+	if t.rules.SharesReleasedPages {
+		for _, certificate := range certificates {
+			t.addToOpenPage(hostKey, service, certificate)
+		}
+		return
+	}
+	for chunk := range slices.Chunk(certificates, certificatesPerPage) {
+		page := &certificatePage{Certificates: chunk}
+		if t.rules.ScopesReleasedCertificates {
+			page.Service = service
+		}
+		t.storeCertificatePage(hostKey, page)
+	}
+}
+
+// addToOpenPage adds a released certificate to the page of those of the host that expire at about the same age.
+// A full page moves to the key of its first certificate.
+func (t *transaction) addToOpenPage(hostKey trie.Key, service string, certificate issuedCertificate) {
+	if certificate.EndAge < t.seal.Age {
+		return
+	}
+	const openPageFlag = 1 << 63 // above every index
+	key := makePageKey(hostKey, openPageFlag|uint64(roundUpExpiry(t.seal.Age, certificate.EndAge)))
+	page, found := loadRecord[certificatePage](t.records, key)
+	page.Certificates = append(page.Certificates, certificate)
+	page.Services = makeImmutableList(append(page.Services.listElements(), serviceName(service)))
+	if len(page.Certificates) == certificatesPerPage {
+		t.records.Delete(key)
+		t.storeCertificatePage(hostKey, page)
+		return
+	}
+	t.storeRecord(key, page)
+	if !found {
+		t.indexes.addTimer(page.getDeadline(), key)
+	}
 }
 
 func (i *instance) belongsToLease(certificate issuedCertificate) bool {

@@ -132,3 +132,36 @@ func TestHolderReleasesARevokedInstance(t *testing.T) {
 	h.accept(h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
 	h.requireRevoked(first, second)
 }
+
+func TestReleasedCertificatesSharePagesAndStayRevocable(t *testing.T) {
+	t.Parallel()
+	const jobCount = 2*certificatesPerPage + 3
+	h := newServingHarness(t)
+	var indexes []int64
+	for number := range jobCount {
+		instance := fmt.Sprint("job-", number)
+		indexes = append(indexes, h.accept(h.sign("h1", makeIssue(instance, ""))))
+		h.accept(h.sign("h1", makeRelease(instance)))
+	}
+	requireEqual(t, "number of pages", h.getView().records.Count(kindCertificatePage.prefix()), 3)
+	h.machine = h.restoreMachine()
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	h.requireRevoked(indexes...)
+	h.advanceAge(testLifetime + time.Second)
+	requireEqual(t, "number of pages after the lifetime", h.getView().records.Count(kindCertificatePage.prefix()), 0)
+}
+
+func TestSharedPageOutlivesItsFirstCertificate(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	h.advanceAge(time.Second)
+	h.accept(h.sign("h1", makeIssue("a", "")))
+	h.accept(h.sign("h1", makeRelease("a")))
+	h.advanceAge(2 * time.Second)
+	second := h.accept(h.sign("h1", makeIssue("b", "")))
+	h.accept(h.sign("h1", makeRelease("b")))
+	requireEqual(t, "number of pages", h.getView().records.Count(kindCertificatePage.prefix()), 1)
+	h.advanceAge(testLifetime - time.Second)
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	h.requireRevoked(second)
+}

@@ -128,11 +128,16 @@ func (t *transaction) listReleasedCertificates(record *host, scope scope) (certi
 		return certificate.Index >= schema.SequenceLogSize(record.RevocationSequence) && certificate.EndAge >= t.seal.Age && !isRevoked
 	}
 	for _, page := range t.listCertificatePages(record.recordKey) {
-		pageRefusal := scope.checkPatterns(page.Service)
-		if page.Service == "" || pageRefusal == nil {
-			certificates = append(certificates, page.Certificates...)
-		} else if slices.ContainsFunc(page.Certificates, isOwnAndValid) {
-			refusal = cmp.Or(refusal, pageRefusal)
+		for position, certificate := range page.Certificates {
+			if t.rules.SharesReleasedPages && certificate.EndAge < t.seal.Age { // its page lasts as long as the others
+				continue
+			}
+			service := page.getService(position)
+			if scopeRefusal := scope.checkPatterns(service); service == "" || scopeRefusal == nil {
+				certificates = append(certificates, certificate)
+			} else if isOwnAndValid(certificate) {
+				refusal = cmp.Or(refusal, scopeRefusal)
+			}
 		}
 	}
 	return certificates, refusal

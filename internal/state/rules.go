@@ -104,6 +104,8 @@ type Rules struct {
 	HasShorterLifetimes bool `since:"4"`
 	// A grant may be schema.EmptyGrant.
 	HasEmptyGrants bool `since:"4"`
+	// The released certificates of a host share pages, by the age at which they expire.
+	SharesReleasedPages bool `since:"4"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.
