@@ -33,8 +33,8 @@ const (
 // A fixture is a served log with the host h1 and 600 of its certificates.
 type fixture struct {
 	*audittest.Log
-	t   *testing.T
-	url string
+	t              *testing.T
+	url, directory string
 	// intercept, if not nil, may answer a request in place of the log.
 	intercept func(http.ResponseWriter, *http.Request) bool
 	count     int
@@ -45,7 +45,8 @@ func newFixture(t *testing.T) *fixture { return newFixtureOfVersion(t, schema.La
 func newFixtureOfVersion(t *testing.T, stateVersion uint16) *fixture {
 	parameters := schema.DefaultParameters(testRetention)
 	parameters.Retention, parameters.StateVersion = testRetention, stateVersion
-	f := &fixture{Log: audittest.NewLog(disk.Directory(t.TempDir()), parameters), t: t}
+	directory := t.TempDir()
+	f := &fixture{Log: audittest.NewLog(disk.Directory(directory), parameters), t: t, directory: directory}
 	handler := f.NewHandler()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if f.intercept == nil || !f.intercept(w, r) {
