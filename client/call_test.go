@@ -298,3 +298,12 @@ func TestRequestThatWasNeverSentHasAKnownOutcome(t *testing.T) {
 		t.Errorf("error is %v, expected only ErrNoQuorum", err)
 	}
 }
+
+func TestCommitWithAPrunedEntryIsNoRejection(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	cluster.SetFault(refuseSubmit(schema.Conflict, protocol.RefusePruned(7).Reason), 1, 2, 3, 4, 5, 6, 7)
+	_, err := issue(ctx, newClient(t, cluster), schema.InstanceName{Service: "billing", Instance: "b1"})
+	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); !isUnknown {
+		t.Errorf("error is %v, expected an unknown outcome", err)
+	}
+}

@@ -60,6 +60,8 @@ A relay that says "the replicas are busy" may be lying, and the host cannot tell
 3. *Only a command's deadline shortens the wait.* On a starved machine the evidence itself arrived late, and background calls with timeouts of a few seconds made 16,045 dials of replicas from 5,000 hosts.
    Those calls are retried anyway, so their waits add up instead. They add up for each type of call: with one record for all reads, a relay that served
    heartbeats and withheld the CRL kept its hosts from the replicas for over a minute.
+4. *A certificate's expiry is such a deadline too.* Two of 150 random histories with lying relays failed at a lifetime and a retention of 10 s: the relays had withheld a result until its entry was
+   pruned. That showed two faults. A short certificate could expire during the wait, and the replicas' refusal of a pruned commit was reported as a rejection, although this call had changed the log.
 
 ## Relays fail together
 

@@ -88,6 +88,8 @@ type snapshot struct {
 	renewalTime time.Time
 	// It is also due at a later seal that is dated before notBefore, since the clocks were then set back.
 	notBefore time.Time
+	// expiresAt is a time of the scheduler.
+	expiresAt time.Duration
 }
 
 // Add starts an Identity, and the tracking of the CRL. No callback of config runs before Add has returned.
@@ -225,4 +227,5 @@ func (s *snapshot) scheduleRenewal(e *env.Env, leaf *x509.Certificate, now time.
 	offset := time.Duration(float64(s.lifetime) * (minRenewalFraction + (maxRenewalFraction-minRenewalFraction)*e.Random.Float64()))
 	s.notBefore, s.renewalTime = leaf.NotBefore, leaf.NotBefore.Add(offset)
 	s.renewAt = e.Now() + min(s.renewalTime.Sub(now), offset)
+	s.expiresAt = s.renewAt + s.lifetime - offset
 }

@@ -53,9 +53,21 @@ func (i *Identity) startUpdate() {
 		i.set.releaseSlot()
 		return
 	}
-	e, startedAt := i.set.env, i.set.env.Now()
-	i.setState(requesting, e.Lifetime.WithTimeout(backoff.Compute(e.Random, minUpdateTimeout, maxUpdateTimeout, i.failureCount+1)))
+	startedAt := i.set.env.Now()
+	i.setState(requesting, i.newUpdateScope())
 	i.renewCertificate(func(err error) { i.finishUpdate(startedAt, err) })
+}
+
+// newUpdateScope has the certificate's expiry as a final deadline if that precedes the timeout, so that no relay can hold the renewal beyond it.
+func (i *Identity) newUpdateScope() *sched.Scope {
+	e := i.set.env
+	timeout, remaining := backoff.Compute(e.Random, minUpdateTimeout, maxUpdateTimeout, i.failureCount+1), i.current.Load().expiresAt-e.Now()
+	if remaining <= 0 || remaining >= timeout {
+		return e.Lifetime.WithTimeout(timeout)
+	}
+	scope := e.Lifetime.WithExpectedTimeout(remaining)
+	scope.After(timeout, func() { scope.Cancel(context.DeadlineExceeded) })
+	return scope
 }
 
 func (i *Identity) finishUpdate(startedAt time.Duration, err error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -133,6 +134,8 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 			switch {
 			case mayBePublished && peers.IsUnavailable(err):
 				done(nil, e.NewOutcomeUnknownError(request, err))
+			case e.request.Signed == nil && peers.IsRejected(err, schema.Conflict) && slices.ContainsFunc(FindRejection(err).Reasons, protocol.IsPruned):
+				done(nil, e.NewOutcomeUnknownError(request, err)) // Only this call can have committed it.
 			case peers.IsRejected(err, schema.Expired):
 				e.resolveExpiry(head, sent, err, done)
 			default:

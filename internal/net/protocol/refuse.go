@@ -20,6 +20,17 @@ func IsForwarded(refusal *schema.Refusal) bool {
 	return strings.HasPrefix(refusal.Reason, forwardedPrefix)
 }
 
+const prunedPrefix = "the request has already committed at index "
+
+// RefusePruned returns the answer to a committed request whose entry is pruned. Its code must not be one on which the
+// author signs the operation again.
+func RefusePruned(index int64) *schema.Refusal {
+	return schema.Refuse(schema.Conflict, "%s%d, and that entry is pruned", prunedPrefix, index)
+}
+
+// IsPruned reports whether reason is that of RefusePruned.
+func IsPruned(reason string) bool { return strings.HasPrefix(reason, prunedPrefix) }
+
 // RefuseFor returns a temporary refusal.
 func RefuseFor(retryAfter time.Duration, code schema.RefusalCode, format string, arguments ...any) *schema.Refusal {
 	refusal := schema.Refuse(code, format, arguments...)

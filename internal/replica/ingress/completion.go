@@ -237,8 +237,7 @@ func (c *completion) buildUnsignedReply(s *submission, view *state.View) protoco
 	return signing.RefuseLogged(s.index, s.signingErr)
 }
 
-// refusePruned returns the final answer to a committed request without a receipt. Its code must not be one
-// on which the author signs the operation again.
+// refusePruned returns the final answer to a committed request without a receipt.
 func refusePruned(index int64) protocol.Message {
-	return &protocol.Refused{Refusal: *schema.Refuse(schema.Conflict, "the request has already committed at index %d, and that entry is pruned", index)}
+	return &protocol.Refused{Refusal: *protocol.RefusePruned(index)}
 }

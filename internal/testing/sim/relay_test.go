@@ -214,6 +214,27 @@ func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheLogIsBusy(t *testing.T) {
 	}
 }
 
+func TestShortCertificateIsRenewedInTimeWhileAllRelaysWithholdResults(t *testing.T) {
+	skipIfShortened(t)
+	t.Parallel()
+	cluster := New(Options{Seed: *seedFlag, Parameters: schema.DefaultParameters(20 * time.Second)})
+	workload, err := cluster.Boot(0)
+	require(t, err)
+	_, err = cluster.StartRelays(0, 0, 0, 0)
+	require(t, err)
+	agent := startBillingAgent(cluster, workload.Key)
+	require(t, agent.WaitUntilRegistered())
+	for _, r := range cluster.Relays {
+		r.Lie("drop-outcomes")
+	}
+	for range 40 {
+		require(t, cluster.RunFor(time.Second))
+		if expiry := agent.identities["b1"].GetCredential().Leaf.NotAfter; agent.WallTime().After(expiry) {
+			t.Fatalf("the certificate has expired at %v", expiry)
+		}
+	}
+}
+
 func TestRelayServesAQuietHostDuringAnothersBacklog(t *testing.T) {
 	cluster, quiet := bootWithRelays(t, 0)
 	busy, err := cluster.StartWorkloadIn(0, 0)
