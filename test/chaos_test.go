@@ -62,6 +62,11 @@ func TestChaosRunCoversRecoveriesHostileHostsAndRelays(t *testing.T) {
 	harness.Check(t, result.Match(0, "2 outages", "1 signed losses", "\nPASS\n"))
 }
 
+func TestChaosRunChecksClientsBehindLyingRelays(t *testing.T) {
+	fleet, directory := prepareChaosRun(t)
+	harness.Check(t, runChaos(t, fleet, directory, []string{"lying-relays"}).Match(0, "relay3 has behaviour forge-refusals", "\nPASS\n"))
+}
+
 func TestChaosRunChecksTheOutcomesOfShortLivedClients(t *testing.T) {
 	fleet, directory := prepareChaosRun(t)
 	result := runChaos(t, fleet, directory, []string{"short-lived-clients"})

@@ -20,9 +20,9 @@ func newChaosCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Record clients of a new cluster under faults, and check every promise",
-		Long: `Chaos starts seven replicas, a relay and four recording clients on loopback. Replicas then lie, crash,
+		Long: `Chaos starts seven replicas, three relays and five recording clients on loopback. Replicas then lie, crash,
 pause, are partitioned, rotate keys, lose their data, lose their quorum, need an admin recovery and
-restart after every certificate has expired. Enrolled hosts flood them, and the relay fails and lies.
+restart after every certificate has expired. Enrolled hosts flood them, and the relays fail and lie.
 The admins revoke certificates, replace members and rotate the root.
 The records are checked as by the check command, and the summary is printed last.
 

@@ -1,7 +1,7 @@
 package devcluster
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -125,10 +125,11 @@ func (c *Cluster) WaitUntilRelayListed(ctx context.Context, number int) error {
 		if process := c.Relay(number); !process.Running() {
 			return nil, fmt.Errorf("%s: %w", RelayName(number), process.describeExit())
 		}
-		metrics, err := fetchURL(ctx, c.RelayStatusURL(number)+"/metrics")
-		if err == nil && (!bytes.Contains(metrics, []byte("\nseptet_relay_ready 1")) || !bytes.Contains(metrics, []byte("\nseptet_relay_registered 1"))) {
-			err = fmt.Errorf("%s is not ready, or not listed: %s", RelayName(number), c.Relay(number).ReadLogTail(1))
+		for _, metric := range []string{"septet_relay_ready", "septet_relay_registered"} {
+			if value, err := FetchMetric(ctx, c.RelayStatusURL(number), metric); value != 1 {
+				return cmp.Or(err, fmt.Errorf("%s has %s %v: %s", RelayName(number), metric, value, c.Relay(number).ReadLogTail(1))), nil
+			}
 		}
-		return err, nil
+		return nil, nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/client"
@@ -122,6 +123,19 @@ func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
 		_, err := resolver.LookupNetIP(ctx, "ip4", schema.InstanceDNSName(Domain, ExampleInstance)+".")
 		return err, nil
 	})
+}
+
+// FetchMetric returns the value of a series, which is a metric's name with any labels, from the status listener at baseURL.
+func FetchMetric(ctx context.Context, baseURL, series string) (value float64, _ error) {
+	metrics, err := fetchURL(ctx, baseURL+"/metrics")
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(string(metrics), "\n"+series+" ")
+	if _, err := fmt.Sscan(rest, &value); err != nil {
+		return 0, fmt.Errorf("%s/metrics has no value of %s: %w", baseURL, series, err)
+	}
+	return value, nil
 }
 
 // fetchURL returns the body of a response with status 200.

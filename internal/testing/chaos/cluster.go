@@ -41,7 +41,7 @@ const (
 
 var (
 	recorderNames = []string{"client1", "client2", "client3"}
-	hostNames     = append(slices.Clone(recorderNames), relayClientName, relayName)
+	hostNames     = slices.Concat(recorderNames, relayClientNames, relayNames)
 	probeName     = schema.InstanceName{Service: "probe", Instance: "runner"}
 
 	errUnknownDialler = errors.New("no process of the run holds the socket")
@@ -59,13 +59,12 @@ type cluster struct {
 	// observer is the runner's own client, which no partition affects.
 	observer *client.Client
 	// canLie holds the replicas that run as `septet-fleet liar`, which is honest until told otherwise.
-	canLie     map[string]bool
-	relayProxy *relayProxy
+	canLie map[string]bool
 	// isCommandRunning is set while a septet command may dial the replicas.
 	isCommandRunning atomic.Bool
 
 	mutex sync.Mutex
-	// hostProcesses holds the recorders and the relay.
+	// hostProcesses holds the recorders and the relays.
 	hostProcesses map[string]*devcluster.Process
 }
 
@@ -143,9 +142,6 @@ func (c *cluster) insertProxy(name string) error {
 func (c *cluster) close() {
 	for _, process := range c.hostProcesses {
 		process.Kill()
-	}
-	if c.relayProxy != nil {
-		c.relayProxy.Close()
 	}
 	if c.observer != nil {
 		c.observer.Close()

@@ -11,11 +11,9 @@ import (
 func (c *cluster) getHostConfigPath(name string) string { return c.Path(name, "septet.toml") }
 
 func (c *cluster) enrollHost(ctx context.Context, name, group, datacenter string) error {
-	tokenPath := c.Path(name + ".token")
-	if _, err := c.runCommand(ctx, "token", "create", group, "--out", tokenPath, commandTimeout); err != nil {
-		return err
-	}
-	_, err := c.runCommand(ctx, "host", "join", "--config", c.getHostConfigPath(name), "--token", tokenPath, "--name", name, "--datacenter", datacenter, commandTimeout)
+	c.isCommandRunning.Store(true)
+	defer c.isCommandRunning.Store(false)
+	_, err := c.EnrollHost(ctx, name, group, datacenter)
 	return err
 }
 

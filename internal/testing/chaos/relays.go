@@ -4,39 +4,49 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"os"
+	"slices"
+	"strings"
 
-	"github.com/lomafreight/septet/client/hostconfig"
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/liar/relayliar"
 	"github.com/lomafreight/septet/schema"
 )
 
 const (
-	// relayName is the host of the relay, and relayClientName the recorder that looks up names through it.
-	relayName, relayClientName = "relay", "relay-client"
-	// The two have a datacenter of their own, so that the other recorders sync with the replicas.
+	// The relays and their clients have a datacenter of their own, so that the other recorders call the replicas.
 	relayGroup, relayDatacenter = "relays", "edge"
-
-	relayProxyPortOffset, relayPortOffset, relayStatusPortOffset = 90, 91, 92
+	// A relay adds its index to these.
+	relayPortOffset, relayStatusPortOffset = 90, 95
+	relayClientWriteRate                   = "--writes-per-second=5"
 )
 
-// startRelayClient starts the relay behind its proxy, and a recorder that discovers it and only reads.
-func (c *cluster) startRelayClient(ctx context.Context, seed uint64) error {
-	err := errors.Join(c.setRelayGrant(ctx, schema.RelayGrant),
-		c.enrollHost(ctx, relayName, relayGroup, relayDatacenter), c.enrollHost(ctx, relayClientName, devcluster.HostGroup, relayDatacenter))
-	if err != nil {
+var (
+	relayNames = []string{"relay1", "relay2", "relay3"}
+	// relayClientNames are the recorders that discover the relays.
+	relayClientNames = []string{"relay-client1", "relay-client2"}
+)
+
+// startRelayClients starts the relays, which are honest until told otherwise, and the recorders behind them.
+func (c *cluster) startRelayClients(ctx context.Context, seed uint64) error {
+	if err := c.setRelayGrant(ctx, schema.RelayGrant); err != nil {
 		return err
 	}
-	clientConfig, err := hostconfig.Load(c.getHostConfigPath(relayClientName))
-	if err != nil {
-		return err
+	for _, name := range relayNames {
+		if err := errors.Join(c.enrollHost(ctx, name, relayGroup, relayDatacenter), c.startRelay(name)); err != nil {
+			return err
+		}
 	}
-	c.relayProxy, err = startRelayProxy(c.Address(relayProxyPortOffset), c.Address(relayPortOffset), clientConfig)
-	err = errors.Join(err, c.startRelay())
-	if err != nil {
-		return err
+	for index, name := range relayClientNames {
+		if err := c.enrollHost(ctx, name, devcluster.HostGroup, relayDatacenter); err != nil {
+			return err
+		}
+		if err := c.startRecorderProcess(name, seed+uint64(index)<<32, relayClientWriteRate, "--heads-per-second=1"); err != nil {
+			return err
+		}
 	}
-	return c.startRecorderProcess(relayClientName, seed, "--writes-per-second=0", "--heads-per-second=0")
+	return nil
 }
 
 func (c *cluster) setRelayGrant(ctx context.Context, service string) error {
@@ -44,50 +54,103 @@ func (c *cluster) setRelayGrant(ctx context.Context, service string) error {
 	return err
 }
 
-func (c *cluster) startRelay() error {
-	return c.startHostProcess(relayName, c.Executable, "relay", "--listen", c.Address(relayPortOffset),
-		"--advertise", c.Address(relayProxyPortOffset), "--status-listen", c.Address(relayStatusPortOffset))
+func (c *cluster) getRelayStatusAddress(name string) string {
+	return c.Address(relayStatusPortOffset + slices.Index(relayNames, name))
 }
 
-// runRelayFaults kills, pauses and corrupts the relay and then removes its grant, each while its client uses it.
+func (c *cluster) startRelay(name string) error {
+	return c.startHostProcess(name, c.fleetExecutable, relayliar.Command, "--listen", c.Address(relayPortOffset+slices.Index(relayNames, name)),
+		"--status-listen", c.getRelayStatusAddress(name), "--behaviour-file", c.Path(name, behaviourFile))
+}
+
+// runRelayFaults kills and pauses the relays, and then removes their grant, each while their clients use them.
 func (e *episode) runRelayFaults(ctx context.Context) error {
-	injectors := []func() error{e.injectRelayCrash, func() error { return e.injectPause(relayName) }, func() error { return e.injectRelayCorruption(ctx) }}
-	order := append(e.random.Perm(len(injectors)), len(injectors))
-	injectors = append(injectors, func() error {
-		e.addFault(func() error { return e.setRelayGrant(ctx, schema.RelayGrant) }, "%s loses its grant", relayName)
+	affected := relayNames[e.random.IntN(2):]
+	injectors := []func() error{func() error { return e.injectRelayCrash(affected) }, func() error { return e.injectPause(relayNames...) }, func() error {
+		e.addFault(func() error { return e.setRelayGrant(ctx, schema.RelayGrant) }, "the relays lose their grant")
 		return e.setRelayGrant(ctx, "*")
-	})
-	for _, index := range order {
-		if err := waitForIncrease(ctx, &e.relayProxy.replyCount); err != nil {
+	}}
+	for _, inject := range injectors {
+		if err := e.waitUntilRelaysAreUsed(ctx); err != nil {
 			return err
 		}
-		if err := errors.Join(injectors[index](), sleep(ctx, minFaultTime), e.repairFaults(0)); err != nil {
+		if err := errors.Join(inject(), sleep(ctx, minFaultTime), e.repairFaults(0)); err != nil {
 			return err
 		}
 	}
-	return waitForIncrease(ctx, &e.relayProxy.replyCount)
+	return e.waitUntilRelaysAreUsed(ctx)
 }
 
-func (e *episode) injectRelayCrash() error {
-	err := e.checkRunning([]string{relayName})
-	e.addFault(e.startRelay, "%s is killed", relayName)
-	e.getProcess(relayName).Kill()
+func (e *episode) injectRelayCrash(names []string) error {
+	err := e.checkRunning(names)
+	for _, name := range names {
+		e.addFault(func() error { return e.startRelay(name) }, "%s is killed", name)
+		e.getProcess(name).Kill()
+	}
 	return err
 }
 
-func (e *episode) injectRelayCorruption(ctx context.Context) error {
-	corruption := drawElement(e.random, relayCorruptions...)
-	e.addFault(func() error { e.relayProxy.corruption.Store(nil); return nil }, "%s %s", relayName, corruption.description)
-	e.relayProxy.corruption.Store(&corruption)
-	return waitForIncrease(ctx, &e.relayProxy.corruptedCount)
+// runLyingRelays gives all relays each combination of behaviours in turn, while their clients use them. Two replicas lie during the last.
+func (e *episode) runLyingRelays(ctx context.Context) error {
+	combinations := relayliar.ListCombinations()
+	for count, index := range e.random.Perm(len(combinations)) {
+		err := e.waitUntilRelaysAreUsed(ctx)
+		if err == nil && count == len(combinations)-1 {
+			err = e.injectLies(e.targets[:2]...)
+		}
+		if err != nil {
+			return err
+		}
+		behaviours := strings.Join(combinations[index], ",")
+		for _, name := range relayNames {
+			path := e.Path(name, behaviourFile)
+			e.addFault(func() error { return errors.Join(e.checkRunning([]string{name}), os.Remove(path)) }, "%s has %s %s", name, behaviourFile, behaviours)
+			err = errors.Join(err, disk.WritePath(path, []byte(behaviours), 0o644))
+		}
+		if err := errors.Join(err, sleep(ctx, minFaultTime), e.checkRelaysHaveLied(combinations[index]), e.repairFaults(0)); err != nil {
+			return err
+		}
+	}
+	return e.waitUntilRelaysAreUsed(ctx)
 }
 
-func waitForIncrease(ctx context.Context, replyCount *atomic.Int64) error {
-	initialCount := replyCount.Load()
-	return waitUntil(ctx, func(context.Context) error {
-		if replyCount.Load() == initialCount {
-			return fmt.Errorf("%s gets no names from the relay", relayClientName)
+// checkRelaysHaveLied requires a lie of one of behaviours, since hosts may leave a relay at the first.
+func (c *cluster) checkRelaysHaveLied(behaviours []string) error {
+	for _, name := range relayNames {
+		log, err := os.ReadFile(c.getProcess(name).LogPath)
+		if err != nil || slices.ContainsFunc(behaviours, func(behaviour string) bool { return strings.Contains(string(log), behaviour+":") }) {
+			return err
 		}
-		return nil
-	})
+	}
+	return fmt.Errorf("no relay has lied with %v", behaviours)
+}
+
+// waitUntilRelaysAreUsed waits until the relays have answered further syncs and further requests.
+func (c *cluster) waitUntilRelaysAreUsed(ctx context.Context) error {
+	for _, metric := range []string{"septet_relay_syncs_total", `septet_relay_requests_total{outcome="committed"}`} {
+		initial := -1.0
+		err := waitUntil(ctx, func(ctx context.Context) error {
+			if err := c.checkRunning(relayNames); err != nil {
+				return err
+			}
+			var sum float64
+			for _, name := range relayNames {
+				value, err := devcluster.FetchMetric(ctx, "http://"+c.getRelayStatusAddress(name), metric)
+				if sum += value; err != nil {
+					return err
+				}
+			}
+			if initial < 0 {
+				initial = sum
+			}
+			if sum == initial {
+				return fmt.Errorf("%s stays at %v, so no client uses the relays", metric, sum)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) (recordPaths []string, err error)
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
 	defer r.close()
-	for _, name := range append(slices.Clone(recorderNames), relayClientName, runnerName) {
+	for _, name := range slices.Concat(recorderNames, relayClientNames, []string{runnerName}) {
 		recordPaths = append(recordPaths, r.Path(name+recordSuffix))
 	}
 	output, err := os.Create(r.Path(runnerName + recordSuffix))
@@ -117,7 +117,7 @@ func (r *runner) recordRun(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.startRelayClient(ctx, r.options.Seed); err != nil {
+	if err := r.startRelayClients(ctx, r.options.Seed); err != nil {
 		return err
 	}
 	stopRevocations := r.startRevocations(ctx)

@@ -36,6 +36,7 @@ var scenarios = []scenario{
 	{"recovery-with-loss", (*episode).runRecoveryWithLoss},
 	{"hostile-hosts", (*episode).runHostileHosts},
 	{"relay-faults", (*episode).runRelayFaults},
+	{"lying-relays", (*episode).runLyingRelays},
 	{"member-replacement", (*episode).runMemberReplacement},
 	{"root-rotation", (*episode).runRootRotation},
 	{"short-lived-clients", (*episode).runShortLivedClients},

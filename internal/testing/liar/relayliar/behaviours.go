@@ -156,3 +156,15 @@ func repeatReply(_ *Liar, r reply) bool {
 	}
 	return true
 }
+
+// ListCombinations returns sets of behaviours that together have all. No behaviour hides another of its set.
+func ListCombinations() [][]string {
+	return [][]string{
+		{"forge-refusals", "replay-calls", "flood-replicas"},
+		{"replay-replies", "corrupt-replies", "drop-heartbeats"},
+		{"drop-requests", "flood-hosts"},
+		{"drop-outcomes", "delay-replies", "slightly-slow"},
+		{"delay-calls", "favour-hosts", "drop-randomly"},
+		{"silent", "claim-overload"},
+	}
+}
