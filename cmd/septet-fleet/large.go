@@ -61,6 +61,8 @@ It needs Linux. The exit status is 1 if a request failed or an answer was wrong.
 	flags.IntVar(&options.CRLHostCount, "crl-hosts", 96, "number of those that follow the CRL")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of processes for the hosts, a multiple of 3 (default: by the size)")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of each phase that has one (default: its own)")
+	flags.DurationVar(&options.BootTime, "boot-time", 30*time.Second, "time over which the hosts of a cold restart start")
+	flags.BoolVar(&options.HasTimeline, "timeline", false, "also print the growth of the log and the cores of replicas, relays and hosts every 8 s")
 	flags.BoolVar(&options.HasDedicatedRelay, "dedicated-relay", false, "give the first relay to the hosts that look up names, and report its cost")
 	flags.StringVar(&options.ReplicaCPUs, "replica-cpus", "", "`list` of processors to which taskset confines all replicas")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "`directory` for the CPU profiles PHASE-replica.pprof, PHASE-relay.pprof and PHASE-shard.pprof")

@@ -53,10 +53,7 @@ func (r *runner) takeCensus(ctx context.Context, hasLostDatacenter bool) (result
 			return result
 		}
 	}
-	var latestSize int64
-	for i := range c.sizes {
-		latestSize = max(latestSize, c.sizes[i].Load())
-	}
+	latestSize := c.getLatestSize()
 	for service := 0; service < len(c.serviceNames); {
 		answer, err := c.mirror.ResolveRecord(ctx, names.Query{Service: c.serviceNames[service], All: true})
 		if err == nil && answer.Head.Size < latestSize {

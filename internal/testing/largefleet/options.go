@@ -4,7 +4,7 @@
 // of host cores on one event loop. Each host has its own key, connections, incarnation and heartbeats, and verifies its
 // own receipts. Only the first hosts have a resolver and a CRL. See docs/fleet-testing.md for what a run leaves out.
 //
-// Invariants: load is open loop, and each request is timed from its scheduled start, retries included. The schedule is
+// Invariants: after the set-up, load is open loop, and each request is timed from its scheduled start, retries included. The schedule is
 // a function of the Size and the phases, so every process derives it alone. Every answer is checked against the receipts
 // of all shards, which they share in a table in memory.
 package largefleet
@@ -58,6 +58,8 @@ type Options struct {
 	Phases []string
 	// Duration, unless 0, replaces that of each phase that has one.
 	Duration time.Duration
+	// BootTime is the time over which the hosts of a cold restart start.
+	BootTime time.Duration
 	// HasDedicatedRelay gives the first relay to the hosts with a resolver, and to no other.
 	HasDedicatedRelay bool
 	// ReplicaCPUs, unless empty, is a list for taskset that confines all replicas.
@@ -66,6 +68,8 @@ type Options struct {
 	ProfileDirectory string
 	// Output gets the result of each phase when it ends.
 	Output io.Writer
+	// HasTimeline adds the use of the machine every few seconds.
+	HasTimeline bool
 }
 
 // A phaseKind selects what a phase does apart from its rates.
@@ -74,7 +78,7 @@ type phaseKind uint8
 const (
 	loadPhase phaseKind = iota
 	enrolPhase
-	// startPhase starts the core of each host, and requests every certificate.
+	// startPhase starts the core of each host, and requests every certificate. It alone is closed loop.
 	startPhase
 	// cachePhase fills the caches of the resolvers.
 	cachePhase
@@ -95,7 +99,9 @@ type phase struct {
 	ChurnRate, RenewalRate, RevocationRate float64
 	// ReplacementRate counts starts that replace an instance of the lost datacenter.
 	ReplacementRate float64
-	HasFaults       bool
+	// BootTime spreads the events of a restartPhase.
+	BootTime  time.Duration
+	HasFaults bool
 	// Targets name the goals that apply without faults and with them.
 	Targets [2]target
 }
@@ -155,6 +161,9 @@ func (o *Options) listPhases() ([]phase, error) {
 		if next.Name, next.HasFaults = name, hasFaults; next.Duration > 0 {
 			next.Duration = cmp.Or(o.Duration, next.Duration)
 		}
+		if next.Kind == restartPhase {
+			next.BootTime = o.BootTime
+		}
 		phases = append(phases, next)
 	}
 	return phases, nil
@@ -184,8 +193,8 @@ func (o *Options) complete() error {
 		return fmt.Errorf("--instances is %d, expected %d to %d", o.InstanceCount, max(o.HostCount, 100), maxInstanceCount)
 	case o.ShardCount < 1 || o.ShardCount%siteCount != 0:
 		return fmt.Errorf("--shards is %d, expected a positive multiple of %d", o.ShardCount, siteCount)
-	case o.ResolverCount < 0 || o.CRLHostCount < 0 || o.Duration < 0:
-		return fmt.Errorf("--resolvers is %d, --crl-hosts %d and --duration %v, expected no negative value", o.ResolverCount, o.CRLHostCount, o.Duration)
+	case o.ResolverCount < 0 || o.CRLHostCount < 0 || min(o.Duration, o.BootTime) < 0:
+		return fmt.Errorf("--resolvers is %d, --crl-hosts %d, --duration %v and --boot-time %v, expected no negative value", o.ResolverCount, o.CRLHostCount, o.Duration, o.BootTime)
 	case o.HasDedicatedRelay && o.RelayCount < 2:
 		return fmt.Errorf("--relays is %d, expected at least 2 with --dedicated-relay", o.RelayCount)
 	case slices.Contains(o.Faults, sites.FaultCutLink):

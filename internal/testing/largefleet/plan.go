@@ -115,22 +115,23 @@ func countStarts(phases []phase) (count int) {
 	return count
 }
 
-// addPhase advances the plan to the end of next, and returns the events of the whole fleet in the order of their times.
+// addPhase advances the plan to the end of next, and returns the events of the whole fleet in the order of their times if it has a Duration.
 func (p *plan) addPhase(next *phase) []event {
 	switch next.Kind {
 	case startPhase, restartPhase:
-		return p.listEventsOfAllSlots(startEvent)
+		return p.listEventsOfAllSlots(startEvent, next.BootTime)
 	case burstPhase:
-		return p.listEventsOfAllSlots(renewalEvent)
+		return p.listEventsOfAllSlots(renewalEvent, 0)
 	default:
 		return p.scheduleLoad(next)
 	}
 }
 
-func (p *plan) listEventsOfAllSlots(kind eventKind) []event {
+// listEventsOfAllSlots spreads the hosts over spread, in the order of their numbers.
+func (p *plan) listEventsOfAllSlots(kind eventKind, spread time.Duration) []event {
 	events := make([]event, len(p.current))
 	for slot, instance := range p.current {
-		events[slot] = event{0, instance, kind}
+		events[slot] = event{spread / time.Duration(p.HostCount) * time.Duration(p.instances[instance].host), instance, kind}
 	}
 	return events
 }

@@ -76,7 +76,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		if faults = append(faults, report.getFault()); next.Kind == startPhase {
 			r.capacity = report.requests.PerSecond
 		}
-		if next.Kind == enrolPhase && report.requests.Failed > 0 {
+		if (next.Kind == enrolPhase || next.Kind == startPhase) && report.requests.Failed > 0 {
 			break
 		}
 		if r.setup.History = append(r.setup.History, next); next.HasFaults && i+1 < len(phases) {

@@ -29,7 +29,10 @@ const (
 	leafKeyCount = 4096
 	// eventsPerTurn events run before the loop returns to replies and heartbeats.
 	eventsPerTurn = 128
-	pollInterval  = 20 * time.Millisecond
+	// In the set-up the fleet has about setUpWindow requests pending. All at once
+	// would saturate the machine, and the starved hosts would take that for a failure of their relays.
+	setUpWindow  = 24_000
+	pollInterval = 20 * time.Millisecond
 )
 
 // A shardSetup is the first message to a shard. A phase and then its start time follow for each phase. The shard answers
@@ -218,6 +221,13 @@ func (s *shard) getElapsed() time.Duration { return time.Since(s.start) }
 func (s *shard) dispatchEvents() {
 	for count := 0; len(s.events) > 0; count++ {
 		next := s.events[0]
+		if s.phase.Kind == startPhase {
+			if s.getHost(next.instance) == nil && s.pendingCount > setUpWindow/s.ShardCount {
+				s.loop.After(pollInterval, s.dispatchEvents)
+				return
+			}
+			next.at = s.getElapsed()
+		}
 		if lag := s.getElapsed() - next.at; lag < 0 {
 			s.loop.After(-lag, s.dispatchEvents)
 			return

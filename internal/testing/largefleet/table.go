@@ -73,6 +73,14 @@ func (t *table) recordHead(now time.Time, size int64) {
 	}
 }
 
+// getLatestSize returns the size of the largest head in a receipt.
+func (t *table) getLatestSize() (size int64) {
+	for i := range t.sizes {
+		size = max(size, t.sizes[i].Load())
+	}
+	return size
+}
+
 // getMinSize returns the size of the smallest head that is fresh at now, which must not decrease between calls.
 func (t *table) getMinSize(now time.Time) int64 {
 	for count := min(sizeCount, int((now.Sub(t.origin)-names.MaxStaleness)/sizeInterval)); t.scannedCount < count; t.scannedCount++ {

@@ -17,6 +17,7 @@ const (
 	// clockTick is the unit of processor time in /proc.
 	clockTick            = 10 * time.Millisecond
 	socketSampleInterval = time.Second
+	timelineInterval     = 8 * time.Second
 )
 
 // A roleUsage is what the processes of one role have used in a phase.
@@ -61,10 +62,12 @@ func (r *runner) measureUsage(ctx context.Context, current *phase, start time.Ti
 			role.times = append(role.times, -readProcessorTime(pid))
 		}
 	}
+	writeTimeline := r.startTimeline(start, replicas, roles[&u.relays], shards)
 	for ctx.Err() == nil {
 		for _, pid := range replicas {
 			u.socketCount = max(u.socketCount, countSockets(pid))
 		}
+		writeTimeline(u.socketCount)
 		fleet.SleepUntil(ctx, time.Now().Add(socketSampleInterval))
 	}
 	u.elapsed = time.Since(start)
@@ -75,6 +78,29 @@ func (r *runner) measureUsage(ctx context.Context, current *phase, start time.Ti
 		}
 	}
 	return u, stopProfiles()
+}
+
+// startTimeline returns a function that writes the growth of the log and the cores of each role, once in timelineInterval.
+func (r *runner) startTimeline(start time.Time, roles ...[]int) (write func(socketCount int)) {
+	previousAt, previousSize, previousTimes := start, r.census.getLatestSize(), make([]time.Duration, len(roles))
+	measureCores := func() (cores []float64) {
+		for i, pids := range roles {
+			var sum time.Duration
+			for _, pid := range pids {
+				sum += readProcessorTime(pid)
+			}
+			cores, previousTimes[i] = append(cores, (sum-previousTimes[i]).Seconds()/time.Since(previousAt).Seconds()), sum
+		}
+		return cores
+	}
+	measureCores()
+	return func(socketCount int) {
+		if elapsed := time.Since(previousAt); r.HasTimeline && elapsed >= timelineInterval {
+			size := r.census.getLatestSize()
+			fmt.Fprintf(r.Output, "  %.0f s: %.0f entries/s, cores %.0f, %d sockets\n", time.Since(start).Seconds(), float64(size-previousSize)/elapsed.Seconds(), measureCores(), socketCount)
+			previousAt, previousSize = time.Now(), size
+		}
+	}
 }
 
 func listPIDs(processes []*devcluster.Process) (pids []int) {
