@@ -10,10 +10,10 @@ import (
 
 var hasAVX512 = archsimd.X86.AVX512()
 
-// clearUpperBits precedes the standard library's SHA-256. In this build the runtime leaves the upper halves of the vector
-// registers in use after each preemption, which makes that code 30 times as slow on some processors.
+// clearUpperBits precedes the SHA extensions. In this build the runtime leaves the upper halves of the vector
+// registers in use after each preemption, which makes them 30 times as slow on some processors.
 func clearUpperBits() {
-	if hasAVX512 {
+	if archsimd.X86.AVX() {
 		archsimd.ClearAVXUpperBits()
 	}
 }

@@ -11,3 +11,9 @@ func sumLanes256(*[laneCount256][32]byte, [][]byte) {
 func sumLanes512([][64]byte, [][]byte) { panic("batchhash: this build has no vector code") }
 
 func clearUpperBits() {}
+
+func isInterleavingFaster([][]byte) bool { return false }
+
+func sumInterleaved[Digest ~[32]byte]([]Digest, [][]byte) {
+	panic("batchhash: this build has no vector code")
+}
