@@ -1,6 +1,7 @@
 package delta
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"math/bits"
@@ -13,32 +14,38 @@ type bitWriter struct {
 	group  bitGroup
 }
 
-// A bitGroup is the incomplete group of a bitWriter, if any. Mask is that of its next bit, or 0.
-type bitGroup struct {
-	index int
-	mask  byte
+// A bitGroup is the last group of a bitWriter, which has freeCount unused bits.
+type bitGroup struct{ index, freeCount int }
+
+// writeBits writes the count lowest bits of value, whose others are zero.
+func (w *bitWriter) writeBits(value uint64, count int) {
+	freeCount := w.group.freeCount
+	if freeCount > 0 {
+		w.output[w.group.index] |= byte(value << (uint(8-freeCount) % 8))
+	}
+	if w.group.freeCount -= count; count > freeCount {
+		end := len(w.output) + (count-freeCount+7)/8
+		w.output, w.group = binary.LittleEndian.AppendUint64(w.output, value>>(uint(freeCount)%8))[:end], bitGroup{end - 1, (freeCount - count) & 7}
+	}
 }
 
 func (w *bitWriter) writeBit(bit bool) {
-	if w.group.mask == 0 {
-		w.group, w.output = bitGroup{len(w.output), 1}, append(w.output, 0)
-	}
-	var value byte // This form compiles to no branch.
+	var value uint64 // This form compiles to no branch.
 	if bit {
 		value = 1
 	}
-	w.output[w.group.index] |= value * w.group.mask
-	w.group.mask <<= 1
+	w.writeBits(value, 1)
 }
 
-// writeGolomb writes an exponential-Golomb code, which takes 1 bit for 0 and 2 more for each doubling.
+// writeGolomb writes an exponential-Golomb code, which takes 1 bit for 0 and 2 more for each doubling. Each bit of value+1
+// after its highest follows a set bit, and a zero bit ends the code. Value is below 1<<32 - 1.
 func (w *bitWriter) writeGolomb(value int) {
-	value++
-	for index := bits.Len(uint(value)) - 2; index >= 0; index-- {
-		w.writeBit(true)
-		w.writeBit(value>>index&1 == 1)
+	length := bits.Len(uint(value+1)) - 1
+	spread := uint64(bits.Reverse32(uint32(value+1)) >> (32 - length))
+	for index, mask := range [...]uint64{0x0000ffff0000ffff, 0x00ff00ff00ff00ff, 0x0f0f0f0f0f0f0f0f, 0x3333333333333333, 0x5555555555555555} {
+		spread = (spread | spread<<(16>>index)) & mask
 	}
-	w.writeBit(false)
+	w.writeBits((spread<<1|0x5555555555555555)&(1<<(2*length)-1), 2*length+1)
 }
 
 func (w *bitWriter) writeSignedGolomb(value int) {
@@ -47,53 +54,52 @@ func (w *bitWriter) writeSignedGolomb(value int) {
 
 // A bitReader reads the output of a bitWriter. Past the end of input it sets err and returns zeros.
 type bitReader struct {
-	input       []byte
-	group, mask byte
-	err         error
+	input []byte
+	// group holds the unread bits of the last group below a set bit, or is 0.
+	group uint
+	err   error
 }
 
-func (r *bitReader) readBit() bool {
-	if r.mask == 0 {
-		r.group, r.mask = r.readByte(), 1
+var errTruncated = errors.New("input is truncated")
+
+// readBit returns 0 or 1.
+func (r *bitReader) readBit() uint {
+	if r.group <= 1 {
+		r.readGroup()
 	}
-	bit := r.group&r.mask != 0
-	r.mask <<= 1
+	bit := r.group & 1
+	r.group >>= 1
 	return bit
+}
+
+func (r *bitReader) readGroup() {
+	if r.group = 1 << 8; len(r.input) == 0 {
+		r.fail(errTruncated)
+		return
+	}
+	r.group, r.input = r.group|uint(r.input[0]), r.input[1:]
 }
 
 func (r *bitReader) readGolomb() int {
 	value := 1
-	for r.readBit() {
+	for r.readBit() == 1 {
 		if value > math.MaxInt32/2 {
 			r.fail(errors.New("integer exceeds 31 bits"))
 			return 0
 		}
-		value *= 2
-		if r.readBit() {
-			value++
-		}
+		value = 2*value + int(r.readBit())
 	}
 	return value - 1
 }
 
 func (r *bitReader) readSignedGolomb() int {
 	value := r.readGolomb()
-	if value%2 == 0 {
-		return -value / 2
-	}
-	return value/2 + 1
-}
-
-func (r *bitReader) readByte() byte {
-	if data := r.readBytes(1); data != nil {
-		return data[0]
-	}
-	return 0
+	return (value + 1) >> 1 * (2*(value&1) - 1)
 }
 
 func (r *bitReader) readBytes(length int) (data []byte) {
 	if length > len(r.input) {
-		r.fail(errors.New("input is truncated"))
+		r.fail(errTruncated)
 		return nil
 	}
 	data, r.input = r.input[:length], r.input[length:]

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/lomafreight/septet/internal/state/trie"
 )
@@ -41,97 +42,121 @@ func countCommonBits(a, b *trie.Key) int {
 	return trie.KeyBits
 }
 
-// A cursor is what remains of a Selection on arrival at a node. A Partial holds the node in full if its cursor
-// is active, and otherwise only its hash. The inactive cursor is the zero value.
-type cursor struct {
-	// The selectors from first to before end remain. Both are 0 if none does.
-	first, end int32
-	window     window
+// A cursor is what remains of a Selection on arrival at a node: a range of its selectors and a window. A Partial holds
+// the node in full if its cursor is active, and otherwise only its hash. It is one word, so that the codec's
+// recursion passes all its arguments in registers.
+type cursor uint64
+
+const (
+	inactive cursor = 0
+	// allLeaves is the cursor of a node whose every leaf is selected.
+	allLeaves = ^inactive
+
+	// From its lowest bit, any other cursor has the first selector, the end of the selectors, and the window's length and start.
+	indexBits, windowLengthBits = 13, 7
+	selectorMask                = 1<<(2*indexBits) - 1
+)
+
+func (c cursor) getRange() (first, end int) {
+	return int(c % (1 << indexBits)), int(c >> indexBits % (1 << indexBits))
 }
 
-// allLeaves is the cursor of a node whose every leaf is selected.
-var allLeaves = cursor{window: window{length: -1}}
+func (c cursor) getWindow() window {
+	return window{int32(c >> (2*indexBits + windowLengthBits)), int32(c >> (2 * indexBits) % (1 << windowLengthBits))}
+}
 
-func (c cursor) isActive() bool { return c.end|c.window.length != 0 }
-func (c cursor) isAll() bool    { return c.window.length < 0 }
+func (c cursor) hasSelectors() bool { return c&selectorMask != 0 && c != allLeaves }
+func (c cursor) hasWindow() bool    { return c > selectorMask && c != allLeaves }
 
-func makeCursor(first, end int32, w window, leafCount int) cursor {
-	switch {
-	case w.length > 0 && int(w.length) == leafCount:
-		return allLeaves
-	case first == end:
-		return cursor{window: w}
-	default:
-		return cursor{first, end, w}
+func makeRangeCursor(first, end int) cursor {
+	if first == end {
+		return inactive
 	}
+	return cursor(first | end<<indexBits)
 }
 
-func (s *Selection) getRootCursor() cursor { return cursor{end: int32(len(s.selectors))} }
+// makeWindowCursor returns the cursor for w, in a node with leafCount leaves.
+func makeWindowCursor(w window, leafCount int) cursor {
+	if w.length > 0 && int(w.length) == leafCount {
+		return allLeaves
+	}
+	return (cursor(w.start)<<windowLengthBits | cursor(w.length)) << (2 * indexBits)
+}
+
+func (s *Selection) getRootCursor() cursor { return makeRangeCursor(0, len(s.selectors)) }
+
+// needsEntry reports whether enter can change c, at a node of depth whose parent determines knownBits of its key.
+func (s *Selection) needsEntry(c cursor, knownBits, depth int) bool {
+	return c.hasSelectors() && (depth > knownBits || depth >= wordBits || s.words == nil)
+}
 
 // enter applies the selectors that contain the inner node h, and keeps those strictly inside it. A
 // selector that diverges from h stops here, since h proves that its prefix is empty.
 func (s *Selection) enter(c cursor, h *header) cursor {
-	if c.end == 0 {
+	if !c.hasSelectors() {
 		return c
 	}
+	first, end := c.getRange()
+	c &^= selectorMask
 	if h.depth < wordBits && s.words != nil {
 		low := binary.BigEndian.Uint64(h.key[:])
-		for c.first < c.end && s.words[c.first] < low {
-			c.first++
+		for first < end && s.words[first] < low {
+			first++
 		}
-		for c.first < c.end && s.words[c.end-1] > low|^uint64(0)>>h.depth {
-			c.end--
+		for first < end && s.words[end-1] > low|^uint64(0)>>h.depth {
+			end--
 		}
-		return c
+		return c | makeRangeCursor(first, end)
 	}
 	// In sorted order, the selectors strictly inside h are contiguous, and follow those that contain h.
-	isSampled := false
-	for ; c.first < c.end; c.first++ {
-		if selector := &s.selectors[c.first]; h.overlapsPrefix(selector.Prefix) {
+	windowCursor := c
+	for ; first < end; first++ {
+		if selector := &s.selectors[first]; h.overlapsPrefix(selector.Prefix) {
 			if selector.Prefix.Len() > h.depth {
 				break
 			}
-			if isSampled = true; !selector.Sampled || c.window.length > 0 { // A cursor has one window.
+			if !selector.Sampled || c != inactive { // A cursor has one window.
 				return allLeaves
 			}
+			windowCursor = makeWindowCursor(s.sample.chooseWindow(h.leafCount), h.leafCount)
 		}
 	}
-	for c.first < c.end && !h.overlapsPrefix(s.selectors[c.end-1].Prefix) {
-		c.end--
+	for first < end && !h.overlapsPrefix(s.selectors[end-1].Prefix) {
+		end--
 	}
-	if isSampled {
-		c.window = s.sample.chooseWindow(h.leafCount)
-	}
-	return makeCursor(c.first, c.end, c.window, h.leafCount)
+	return windowCursor | makeRangeCursor(first, end)
 }
 
-// split returns the cursors of the children of h, which c has entered. Only a window needs leftCount,
-// the number of leaves of the left child.
-func (s *Selection) split(c cursor, h *header, leftCount int) (left, right cursor) {
-	if c.isAll() {
+// split returns the cursors of the children of the node of depth that c has entered. Only a window needs the numbers
+// of leaves of the node and of its left child.
+func (s *Selection) split(c cursor, depth, leafCount, leftCount int) (left, right cursor) {
+	if c == allLeaves {
 		return c, c
 	}
-	middle := c.first
-	for end := c.end; middle < end; {
-		if index := (middle + end) / 2; s.getSelectorBit(index, h.depth) == 0 {
-			middle = index + 1
-		} else {
-			end = index
-		}
+	if c.hasSelectors() {
+		first, end := c.getRange()
+		middle := s.findFirstOnRight(first, end, depth)
+		left, right = makeRangeCursor(first, middle), makeRangeCursor(middle, end)
 	}
-	var leftWindow, rightWindow window
-	if c.window.length > 0 {
-		leftWindow, rightWindow = c.window.split(leftCount, h.leafCount)
+	if c.hasWindow() {
+		leftWindow, rightWindow := c.getWindow().split(leftCount, leafCount)
+		left, right = left|makeWindowCursor(leftWindow, leftCount), right|makeWindowCursor(rightWindow, leafCount-leftCount)
 	}
-	return makeCursor(c.first, middle, leftWindow, leftCount), makeCursor(middle, c.end, rightWindow, h.leafCount-leftCount)
+	return left, right
 }
 
-func (s *Selection) getSelectorBit(index int32, depth int) int {
-	if depth < wordBits && s.words != nil {
-		return int(s.words[index] >> (wordBits - 1 - uint(depth)) & 1)
+// findFirstOnRight returns the first of the selectors from first to before end whose bit at depth is set, or end.
+func (s *Selection) findFirstOnRight(first, end, depth int) int {
+	if depth >= wordBits || s.words == nil {
+		return first + sort.Search(end-first, func(offset int) bool {
+			key := s.selectors[first+offset].Prefix.First()
+			return getBit(&key, depth) == 1
+		})
 	}
-	key := s.selectors[index].Prefix.First()
-	return getBit(&key, depth)
+	for _, word := range s.words[first:end] { // Most ranges are short, and this has no branch to mispredict.
+		end -= int(word << (uint(depth) % wordBits) >> (wordBits - 1))
+	}
+	return end
 }
 
 // A selectionPair is the Selection that a Partial holds, and the one that a delta gives it.
@@ -147,10 +172,21 @@ func makeSelectionPair(held, next *Selection) selectionPair {
 
 // covers reports whether a base node with the cursor held has what next needs, provided that the hashes are equal.
 func (p *selectionPair) covers(held, next cursor) bool {
-	if p.isShared || !next.isActive() {
-		return held == next || !next.isActive()
+	return next == inactive || p.isShared && held == next || !p.isShared && p.haveEqualSelectors(held, next)
+}
+
+func (p *selectionPair) haveEqualSelectors(held, next cursor) bool {
+	if held&^selectorMask != next&^selectorMask || !held.hasSelectors() || !next.hasSelectors() {
+		return held == next
 	}
-	return held.window == next.window && slices.Equal(p.held.selectors[held.first:held.end], p.next.selectors[next.first:next.end])
+	heldFirst, heldEnd := held.getRange()
+	first, end := next.getRange()
+	return slices.Equal(p.held.selectors[heldFirst:heldEnd], p.next.selectors[first:end])
+}
+
+// splitsAlike reports whether the cursors held and next, at nodes with one prefix of depth, give the same cursors to their children.
+func (p *selectionPair) splitsAlike(held, next cursor, depth int) bool {
+	return held == next && (next == allLeaves || p.isShared && depth < wordBits && p.next.words != nil)
 }
 
 // A baseNode is the node of the base that is aligned with a node of the new version, or a zero node. Encoder and
@@ -162,15 +198,16 @@ type baseNode[N any] struct {
 
 // A baseReader reads the nodes of a base that have an active cursor.
 type baseReader[N any] interface {
-	readHeader(node N, h *header)
-	splitBase(base baseNode[N], h *header) (left, right baseNode[N])
+	readHeader(node N) header
+	// splitBase takes an inner node, and the length of the part of its key that its parent determines, or less.
+	splitBase(base baseNode[N], knownBits int) (left, right baseNode[N])
 }
 
 // alignChildren returns the base nodes for the children of the inner node h, which is aligned with base.
 func alignChildren[N any](reader baseReader[N], base baseNode[N], h header) (left, right baseNode[N]) {
-	for base.cursor.isActive() {
-		var baseHeader header
-		switch reader.readHeader(base.node, &baseHeader); {
+	for base.cursor != inactive {
+		baseHeader := reader.readHeader(base.node)
+		switch {
 		case !baseHeader.overlaps(&h.key, h.depth):
 			return baseNode[N]{}, baseNode[N]{}
 		case baseHeader.depth > h.depth && getBit(&baseHeader.key, h.depth) == 0: // h was inserted above base
@@ -178,7 +215,7 @@ func alignChildren[N any](reader baseReader[N], base baseNode[N], h header) (lef
 		case baseHeader.depth > h.depth:
 			return baseNode[N]{}, base
 		}
-		if left, right = reader.splitBase(base, &baseHeader); baseHeader.depth == h.depth {
+		if left, right = reader.splitBase(base, 0); baseHeader.depth == h.depth {
 			return left, right
 		}
 		if base = left; getBit(&h.key, baseHeader.depth) == 1 { // base was deleted above h
@@ -190,5 +227,5 @@ func alignChildren[N any](reader baseReader[N], base baseNode[N], h header) (lef
 
 // startsBitGroup reports whether a changed node with the cursor next starts a new group of bits, unless an ancestor has.
 func startsBitGroup(held, next cursor) bool {
-	return next.isAll() && (held.isAll() || !held.isActive())
+	return next == allLeaves && (held == allLeaves || held == inactive)
 }

@@ -37,10 +37,10 @@ func (p *Partial) applyDelta(codec leafCodec, delta []byte, root schema.Hash, se
 			output: (*buffer)[:0], newBlocks: make([]block, 0, len(selection.selectors)), maxRetainedLength: maxRetainedLength,
 		}
 		var base baseNode[storedNode]
-		if d.readBit() && p.top != nil && p.selection.sample == selection.sample {
+		if d.readBit() == 1 && p.top != nil && p.selection.sample == selection.sample {
 			base = baseNode[storedNode]{p.resolveNode(p.top, 0), p.selection.getRootCursor()}
 		}
-		d.decodeNode(selection.getRootCursor(), &header{}, base)
+		d.decodeNode(selection.getRootCursor(), 0, base)
 		if cap(d.output) <= maxPooledLength {
 			*buffer = d.output
 		}
@@ -66,6 +66,8 @@ type decoder struct {
 	// output holds the new nodes above the blocks, and then those of the open block.
 	output    record
 	newBlocks []block
+	// key is the prefix of the node that is being decoded.
+	key trie.Key
 	// reference is a copy of a value, or empty.
 	reference                                 []byte
 	nodeCount, valueLength, maxRetainedLength int
@@ -77,34 +79,40 @@ func (d *decoder) isDiscarding() bool {
 	return d.nodeCount*keyOffset+d.valueLength > d.maxRetainedLength
 }
 
-func (d *decoder) splitBase(base baseNode[storedNode], h *header) (left, right baseNode[storedNode]) {
+func (d *decoder) splitBase(base baseNode[storedNode], knownBits int) (left, right baseNode[storedNode]) {
 	left.node, right.node = d.getChildren(base.node)
-	c, leftCount := d.held.enter(base.cursor, h), 0
-	if c.window.length > 0 {
-		leftCount = countLeftLeaves(left.node, right.node, h.leafCount)
+	c, depth, leafCount, leftCount := base.cursor, base.node.getDepth(), base.node.countLeaves(), 0
+	if d.held.needsEntry(c, knownBits, depth) {
+		h := d.readHeader(base.node)
+		c = d.held.enter(c, &h)
 	}
-	left.cursor, right.cursor = d.held.split(c, h, leftCount)
+	if c.hasWindow() {
+		leftCount = countLeftLeaves(left.node, right.node, leafCount)
+	}
+	left.cursor, right.cursor = d.held.split(c, depth, leafCount, leftCount)
 	return left, right
 }
 
-// decodeNode appends the next node, which lies in the prefix known, unless it sets err. It returns the node's leaf count,
-// or 0 if the node is pruned.
-func (d *decoder) decodeNode(c cursor, known *header, base baseNode[storedNode]) (leafCount int) {
+// decodeNode appends the next node, whose key starts with knownBits of d.key, unless it sets err. It returns the node's
+// leaf count, or 0 if the node is pruned.
+func (d *decoder) decodeNode(c cursor, knownBits int, base baseNode[storedNode]) (leafCount int) {
 	if d.nodeCount++; d.nodeCount > maxNodes || d.valueLength > maxValueLength {
-		d.fail(fmt.Errorf("more than %d nodes or %d bytes of values", maxNodes, maxValueLength))
+		d.fail(ErrTooLarge)
 	}
-	isUnchanged := base.node.record != nil && d.covers(base.cursor, c) && d.readBit()
+	isUnchanged := base.node.record != nil && d.covers(base.cursor, c) && d.readBit() == 1
 	switch {
 	case d.err != nil:
-	case isUnchanged && c.isActive():
-		d.copyBase(base.node, known.depth)
+	case c != inactive && isUnchanged:
+		d.copyBase(base.node, knownBits)
 		return base.node.countLeaves()
+	case c != inactive:
+		return d.decodeChanged(c, knownBits, base)
 	case isUnchanged:
-		d.output = append(append(d.output, kindPruned), base.node.getHash()[:]...)
-	case !c.isActive():
-		d.output = append(append(d.output, kindPruned), d.readBytes(len(schema.Hash{}))...)
+		d.output = appendHash(append(d.output, kindPruned), *base.node.getHash())
 	default:
-		return d.decodeChanged(c, known, base)
+		if hash := d.readBytes(len(schema.Hash{})); hash != nil {
+			d.output = appendHash(append(d.output, kindPruned), schema.Hash(hash))
+		}
 	}
 	return 0
 }
@@ -112,7 +120,7 @@ func (d *decoder) decodeNode(c cursor, known *header, base baseNode[storedNode])
 func (d *decoder) copyBase(n storedNode, knownBits int) {
 	subtree := n.record[:n.getLength()]
 	if knownBits <= nametrie.ServiceBits && n.isInBlock() {
-		d.output = append(append(d.output, kindBlock), subtree.getHash()[:]...)
+		d.output = appendHash(append(d.output, kindBlock), *subtree.getHash())
 		d.newBlocks = append(d.newBlocks, block{d.blocks[n.blockIndex].prefix, subtree})
 		return
 	}
@@ -120,52 +128,57 @@ func (d *decoder) copyBase(n storedNode, knownBits int) {
 }
 
 // decodeChanged is decodeNode for a changed node whose cursor is active.
-func (d *decoder) decodeChanged(c cursor, known *header, base baseNode[storedNode]) (leafCount int) {
-	start, outerGroup, outerMask := len(d.output), d.group, d.mask
-	startsGroup := !d.isInBitGroup && startsBitGroup(base.cursor, c)
+func (d *decoder) decodeChanged(c cursor, knownBits int, base baseNode[storedNode]) (leafCount int) {
+	start, outerGroup, startsGroup := len(d.output), d.group, !d.isInBitGroup && startsBitGroup(base.cursor, c)
 	if startsGroup {
-		d.mask, d.isInBitGroup = 0, true
+		d.group, d.isInBitGroup = 0, true
 	}
-	var baseHeader header
-	if base.cursor.isActive() {
-		d.readHeader(base.node, &baseHeader)
+	depth, isAboveBlocks := -1, knownBits <= nametrie.ServiceBits
+	if base.cursor != inactive {
+		depth = base.node.getDepth()
 	}
-	if known.depth <= nametrie.ServiceBits && baseHeader.depth >= nametrie.ServiceBits { // A large block is then not copied as it grows.
+	if isAboveBlocks && depth >= nametrie.ServiceBits { // A large block is then not copied as it grows.
 		d.output = slices.Grow(d.output, base.node.getLength()*9/8)
 	}
-	if base.cursor.isAll() || baseHeader.isLeaf() {
+	if base.cursor == allLeaves || depth == trie.KeyBits {
 		d.setReference(base.node.record)
-	} else if known.depth <= nametrie.ServiceBits {
+	} else if isAboveBlocks {
 		d.reference = d.reference[:0]
 	}
-	hasInnerBase := base.cursor.isActive() && !baseHeader.isLeaf()
-	if !hasInnerBase {
-		baseHeader.leafCount = 0
+	hasInnerBase := depth >= 0 && depth < trie.KeyBits
+	if hasInnerBase {
+		leafCount = base.node.countLeaves()
 	}
-	h := baseHeader
 	switch {
-	case hasInnerBase && d.readBit():
-		d.decodeInner(c, &h, base, &baseHeader)
-	case d.readBit():
-		d.decodeLeaf(&h, known)
+	case hasInnerBase && d.readBit() == 1:
+		if depth > knownBits {
+			d.readKey(base.node, &d.key)
+		}
+		leafCount = d.decodeInner(c, innerNode{int16(knownBits), int16(depth), true}, leafCount, base)
+	case d.readBit() == 1:
+		depth, leafCount = trie.KeyBits, 1
+		d.decodeLeaf(knownBits)
 	default:
-		d.readPrefix(&h, known)
-		d.decodeInner(c, &h, base, nil)
+		depth = d.readPrefix(knownBits)
+		leafCount = d.decodeInner(c, innerNode{int16(knownBits), int16(depth), false}, leafCount, base)
 	}
 	if d.err != nil {
 		return 0
 	}
 	if startsGroup {
-		d.group, d.mask, d.isInBitGroup = outerGroup, outerMask, false
+		d.group, d.isInBitGroup = outerGroup, false
 		d.setReference(d.output[start:])
 	}
-	if known.depth <= nametrie.ServiceBits && h.depth >= nametrie.ServiceBits {
+	if isAboveBlocks && depth >= nametrie.ServiceBits {
 		if !d.isDiscarding() {
-			d.newBlocks = append(d.newBlocks, block{[prefixLength]byte(h.key[:]), bytes.Clone(d.output[start:])})
+			d.newBlocks = append(d.newBlocks, block{[prefixLength]byte(d.key[:]), bytes.Clone(d.output[start:])})
 		}
 		d.output[start], d.output = kindBlock, d.output[:start+hashEnd]
 	}
-	return h.leafCount
+	if depth > knownBits {
+		d.key = trie.NewPrefix(d.key, knownBits).First()
+	}
+	return leafCount
 }
 
 // setReference takes a subtree whose leaves are all selected.
@@ -175,13 +188,13 @@ func (d *decoder) setReference(subtree record) {
 	}
 }
 
-func (d *decoder) decodeLeaf(h, known *header) {
+func (d *decoder) decodeLeaf(knownBits int) {
 	start := len(d.output)
 	output, key, rest, err := d.codec.AppendUnpacked(append(d.output, make([]byte, valueOffset)...), d.input, d.reference)
-	*h, d.output, d.input = header{key, trie.KeyBits, 1}, output, rest
-	if d.fail(err); !known.overlaps(&key, trie.KeyBits) {
-		d.fail(fmt.Errorf("leaf has key %x, expected one with prefix %v", h.key, trie.NewPrefix(known.key, known.depth)))
+	if d.fail(err); countCommonBits(&key, &d.key) < knownBits {
+		d.fail(fmt.Errorf("leaf has key %x, expected one with prefix %v", key, trie.NewPrefix(d.key, knownBits)))
 	}
+	d.key, d.output, d.input = key, output, rest
 	leaf := d.output[start:]
 	value := leaf[valueOffset:]
 	leaf[0], *leaf.getHash() = kindLeaf, trie.HashLeaf(&key, value)
@@ -190,76 +203,89 @@ func (d *decoder) decodeLeaf(h, known *header) {
 	d.valueLength, d.reference = d.valueLength+len(value), append(d.reference[:0], value...)
 }
 
-// readPrefix sets the key and the depth of an inner node.
-func (d *decoder) readPrefix(h, known *header) {
-	h.key, h.depth = known.key, known.depth+min(d.readGolomb(), trie.KeyBits)
-	if h.depth >= trie.KeyBits {
-		d.fail(fmt.Errorf("inner node has depth %d, expected less than %d", h.depth, trie.KeyBits))
-		return
+// readPrefix extends d.key to the prefix of an inner node, and returns its depth.
+func (d *decoder) readPrefix(knownBits int) (depth int) {
+	if depth = knownBits + d.readGolomb(); depth >= trie.KeyBits {
+		d.fail(fmt.Errorf("inner node has depth %d, expected less than %d", depth, trie.KeyBits))
+		return 0
 	}
-	for index := known.depth; index < h.depth; index++ {
-		if d.readBit() {
-			h.key[index/8] |= 0x80 >> (index % 8)
-		}
+	for index := uint(knownBits); index < uint(depth); index++ {
+		d.key[index/8] |= byte(d.readBit() << (7 - index%8))
 	}
+	return depth
 }
 
-// decodeInner completes h, which has its prefix and the base node's leaf count. SameHeader is that of the base node if it has this prefix.
-func (d *decoder) decodeInner(c cursor, h *header, base baseNode[storedNode], sameHeader *header) {
-	if !c.isAll() {
-		if h.leafCount += d.readSignedGolomb(); h.leafCount < 2 || h.leafCount > math.MaxInt32 {
-			d.fail(fmt.Errorf("inner node has %d leaves, expected 2 to %d", h.leafCount, math.MaxInt32))
+// An innerNode is what decodeChanged has read of one.
+type innerNode struct {
+	knownBits, depth int16
+	hasBasePrefix    bool
+}
+
+// decodeInner appends the inner node whose prefix is d.key, and returns its leaf count.
+func (d *decoder) decodeInner(c cursor, n innerNode, baseLeafCount int, base baseNode[storedNode]) (leafCount int) {
+	if c != allLeaves {
+		if leafCount = baseLeafCount + d.readSignedGolomb(); leafCount < 2 || leafCount > math.MaxInt32 {
+			d.fail(fmt.Errorf("inner node has %d leaves, expected 2 to %d", leafCount, math.MaxInt32))
 		}
 	}
 	if d.err != nil {
-		return
+		return 0
 	}
-	entered, statedLeftCount := d.next.enter(c, h), 0
-	if entered.window.length > 0 {
-		if statedLeftCount = h.leafCount/2 + d.readSignedGolomb(); statedLeftCount <= 0 || statedLeftCount >= h.leafCount {
-			d.fail(fmt.Errorf("left child has %d of %d leaves", statedLeftCount, h.leafCount))
+	depth, entered, statedLeftCount := int(n.depth), c, 0
+	if d.next.needsEntry(c, int(n.knownBits), depth) {
+		entered = d.next.enter(c, &header{d.key, depth, leafCount})
+	}
+	if entered.hasWindow() {
+		if statedLeftCount = leafCount/2 + d.readSignedGolomb(); statedLeftCount <= 0 || statedLeftCount >= leafCount {
+			d.fail(fmt.Errorf("left child has %d of %d leaves", statedLeftCount, leafCount))
 		}
 	}
-	leftCursor, rightCursor := d.next.split(entered, h, statedLeftCount)
+	leftCursor, rightCursor := d.next.split(entered, depth, leafCount, statedLeftCount)
 	leftBase, rightBase := base, base
-	if sameHeader != nil {
-		leftBase, rightBase = d.splitBase(base, sameHeader)
-	} else if base.cursor.isActive() {
-		leftBase, rightBase = alignChildren(d, base, *h)
+	switch {
+	case n.hasBasePrefix && d.splitsAlike(base.cursor, c, depth):
+		leftBase.node, rightBase.node = d.getChildren(base.node)
+		leftBase.cursor, rightBase.cursor = leftCursor, rightCursor
+	case n.hasBasePrefix:
+		leftBase, rightBase = d.splitBase(base, int(n.knownBits))
+	case base.cursor != inactive:
+		leftBase, rightBase = alignChildren(d, base, header{key: d.key, depth: depth})
 	}
 	start, firstBlock := len(d.output), len(d.newBlocks)
-	keyStart, keyEnd := getKeyRange(h.depth)
-	d.output = append(append(d.output, make([]byte, keyOffset)...), h.key[keyStart:keyEnd]...)
-	known, leftStart := header{key: h.key, depth: h.depth + 1}, len(d.output)
-	leftCount := d.decodeNode(leftCursor, &known, leftBase)
-	known.key[h.depth/8] |= 0x80 >> (h.depth % 8)
-	rightStart := len(d.output)
-	rightCount := d.decodeNode(rightCursor, &known, rightBase)
-	if c.isAll() {
-		h.leafCount = leftCount + rightCount
+	keyStart, keyEnd := getKeyRange(depth)
+	leftStart := start + keyOffset + keyEnd - keyStart
+	d.output = slices.Grow(d.output, keyOffset+prefixLength)[:leftStart]
+	*(*[prefixLength]byte)(d.output[start+keyOffset:][:prefixLength]) = [prefixLength]byte(d.key[keyStart:])
+	leftCount := d.decodeNode(leftCursor, depth+1, leftBase)
+	rightStart, branchBit := len(d.output), byte(0x80>>(depth%8))
+	d.key[depth/8] ^= branchBit
+	rightCount := d.decodeNode(rightCursor, depth+1, rightBase)
+	if d.key[depth/8] ^= branchBit; c == allLeaves {
+		leafCount = leftCount + rightCount
 	}
 	if leftCount == 0 {
-		leftCount = h.leafCount - rightCount
+		leftCount = leafCount - rightCount
 	}
-	if entered.window.length > 0 && leftCount != statedLeftCount {
+	if entered.hasWindow() && leftCount != statedLeftCount {
 		d.fail(fmt.Errorf("left child has %d leaves, expected the stated %d", leftCount, statedLeftCount))
 	}
 	if d.err != nil {
-		return
+		return 0
 	}
 	inner, leftHash, rightHash := d.output[start:], d.output[leftStart:].getHash(), d.output[rightStart:].getHash()
 	// The nodes along the edge of a window that has moved are coded again, although most have not changed.
-	if sameHeader != nil && h.leafCount == sameHeader.leafCount && *leftHash == *leftBase.node.getHash() && *rightHash == *rightBase.node.getHash() {
+	if n.hasBasePrefix && leafCount == baseLeafCount && *leftHash == *leftBase.node.getHash() && *rightHash == *rightBase.node.getHash() {
 		*inner.getHash() = *base.node.getHash()
 	} else {
-		*inner.getHash() = trie.HashInner(&h.key, h.depth, h.leafCount, leftHash, rightHash)
+		*inner.getHash() = trie.HashInner(&d.key, depth, leafCount, leftHash, rightHash)
 	}
-	inner[0], inner[depthOffset] = kindInner, byte(h.depth)
-	binary.LittleEndian.PutUint32(inner[countOffset:], uint32(h.leafCount))
+	inner[0], inner[depthOffset] = kindInner, byte(depth)
+	binary.LittleEndian.PutUint32(inner[countOffset:], uint32(leafCount))
 	binary.LittleEndian.PutUint32(inner[lengthOffset:], uint32(len(inner)))
 	binary.LittleEndian.PutUint16(inner[blockCountOffset:], uint16(len(d.newBlocks)-firstBlock))
 	if d.isDiscarding() { // The first leaf may still become the reference.
 		first := inner.findFirstTerminal()
 		d.output = d.output[:len(d.output)-len(first)+first.getLength()]
 	}
+	return leafCount
 }

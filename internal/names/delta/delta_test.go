@@ -311,7 +311,7 @@ func TestBitsRoundTripBetweenBytes(t *testing.T) {
 	}
 	r := bitReader{input: w.output}
 	for index, expected := range values {
-		if value, marker := r.readSignedGolomb(), r.readByte(); value != expected || int(marker) != index || r.err != nil {
+		if value, marker := r.readSignedGolomb(), r.readBytes(1)[0]; value != expected || int(marker) != index || r.err != nil {
 			t.Fatalf("read %d and byte %d with error %v, expected %d and %d", value, marker, r.err, expected, index)
 		}
 	}

@@ -1,10 +1,14 @@
 package delta
 
 import (
+	"encoding/binary"
 	"errors"
+	"math/bits"
+	"slices"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
+	"github.com/lomafreight/septet/schema"
 )
 
 // A delta lists the nodes of the new Partial in pre-order, and omits whatever both sides know. That of the empty trie is
@@ -75,17 +79,25 @@ type encoder struct {
 
 func (e *encoder) isTooLarge() bool { return len(e.output) > e.maxLength || e.nodeCount > maxNodes }
 
-func (*encoder) readHeader(n trie.Node, h *header) {
-	h.key, h.depth, h.leafCount = n.Key(), n.Depth(), n.LeafCount()
+func (*encoder) readHeader(n trie.Node) header { return header{n.Key(), n.Depth(), n.LeafCount()} }
+
+// splitNode returns the cursors of the children of the inner node n under selection, and the number of leaves on the left
+// if it has a window.
+func (e *encoder) splitNode(selection *Selection, n trie.Node, c cursor, knownBits int) (left, right cursor, leftCount int) {
+	if selection.needsEntry(c, knownBits, n.Depth()) {
+		h := e.readHeader(n)
+		c = selection.enter(c, &h)
+	}
+	if c.hasWindow() {
+		leftCount = n.Child(0).LeafCount()
+	}
+	left, right = selection.split(c, n.Depth(), n.LeafCount(), leftCount)
+	return left, right, leftCount
 }
 
-func (e *encoder) splitBase(base baseNode[trie.Node], h *header) (left, right baseNode[trie.Node]) {
+func (e *encoder) splitBase(base baseNode[trie.Node], knownBits int) (left, right baseNode[trie.Node]) {
 	left.node, right.node = base.node.Child(0), base.node.Child(1)
-	c, leftCount := e.held.enter(base.cursor, h), 0
-	if c.window.length > 0 {
-		leftCount = left.node.LeafCount()
-	}
-	left.cursor, right.cursor = e.held.split(c, h, leftCount)
+	left.cursor, right.cursor, _ = e.splitNode(e.held, base.node, base.cursor, knownBits)
 	return left, right
 }
 
@@ -99,11 +111,13 @@ func (e *encoder) encodeNode(n trie.Node, c cursor, knownBits int, base baseNode
 		}
 	}
 	switch {
-	case !c.isActive():
-		hash := n.Hash()
-		e.output = append(e.output, hash[:]...)
+	case c == inactive:
+		e.output = appendHash(e.output, n.Hash())
 	case e.isTooLarge():
 	case !e.isInBitGroup && startsBitGroup(base.cursor, c):
+		if base.cursor == inactive {
+			n.Prefetch()
+		}
 		outerGroup := e.group
 		e.group, e.isInBitGroup = bitGroup{}, true
 		e.encodeChanged(n, c, knownBits, base)
@@ -113,56 +127,63 @@ func (e *encoder) encodeNode(n trie.Node, c cursor, knownBits int, base baseNode
 	}
 }
 
+func appendHash(output []byte, hash schema.Hash) []byte {
+	output = slices.Grow(output, len(hash))[:len(output)+len(hash)]
+	*(*schema.Hash)(output[len(output)-len(hash):]) = hash
+	return output
+}
+
 // encodeChanged is encodeNode for a changed node whose cursor is active.
 func (e *encoder) encodeChanged(n trie.Node, c cursor, knownBits int, base baseNode[trie.Node]) {
-	var h, baseHeader header
-	if e.readHeader(n, &h); base.cursor.isActive() {
-		e.readHeader(base.node, &baseHeader)
+	depth, baseDepth, baseLeafCount := n.Depth(), -1, 0
+	if base.cursor != inactive {
+		baseDepth = base.node.Depth()
 	}
-	if base.cursor.isAll() || baseHeader.isLeaf() {
+	if base.cursor == allLeaves || baseDepth == trie.KeyBits {
 		e.reference = base.node
-	} else if knownBits <= nametrie.ServiceBits {
+	} else if knownBits <= nametrie.ServiceBits && !e.reference.IsZero() {
 		e.reference = trie.Node{}
 	}
-	hasInnerBase := base.cursor.isActive() && !baseHeader.isLeaf()
-	hasBasePrefix := hasInnerBase && h.depth == baseHeader.depth && h.key == baseHeader.key
-	if hasInnerBase {
+	hasBasePrefix := false
+	if baseDepth >= 0 && baseDepth < trie.KeyBits {
+		hasBasePrefix, baseLeafCount = depth == baseDepth && (depth == knownBits || base.node.IsSame(n) || n.Key() == base.node.Key()), base.node.LeafCount()
 		e.writeBit(hasBasePrefix)
-	} else {
-		baseHeader.leafCount = 0
 	}
 	if !hasBasePrefix {
-		if e.writeBit(h.isLeaf()); h.isLeaf() {
+		if e.writeBit(depth == trie.KeyBits); depth == trie.KeyBits {
 			e.encodeLeaf(n)
 			return
 		}
-		e.writeGolomb(h.depth - knownBits)
-		for index := knownBits; index < h.depth; index++ {
-			e.writeBit(getBit(&h.key, index) == 1)
-		}
+		e.writePrefix(n, knownBits)
 	}
-	if !c.isAll() {
-		e.writeSignedGolomb(h.leafCount - baseHeader.leafCount)
+	if c != allLeaves {
+		e.writeSignedGolomb(n.LeafCount() - baseLeafCount)
 	}
-	left, right, entered, leftCount := n.Child(0), n.Child(1), e.next.enter(c, &h), 0
-	if entered.window.length > 0 {
-		leftCount = left.LeafCount()
-		e.writeSignedGolomb(leftCount - h.leafCount/2)
+	left, right, leftCount := e.splitNode(e.next, n, c, knownBits)
+	if leftCount > 0 {
+		e.writeSignedGolomb(leftCount - n.LeafCount()/2)
 	}
-	leftCursor, rightCursor := e.next.split(entered, &h, leftCount)
-	var leftBase, rightBase baseNode[trie.Node]
+	leftBase, rightBase := base, base
 	switch {
-	case hasBasePrefix && e.isShared && base.cursor == c && h.depth < wordBits && e.next.words != nil:
-		leftBase, rightBase = baseNode[trie.Node]{base.node.Child(0), leftCursor}, baseNode[trie.Node]{base.node.Child(1), rightCursor}
+	case hasBasePrefix && e.splitsAlike(base.cursor, c, depth):
+		leftBase, rightBase = baseNode[trie.Node]{base.node.Child(0), left}, baseNode[trie.Node]{base.node.Child(1), right}
 	case hasBasePrefix:
-		leftBase, rightBase = e.splitBase(base, &baseHeader)
-	case base.cursor.isActive():
-		leftBase, rightBase = alignChildren(e, base, h)
-	default:
-		leftBase, rightBase = base, base
+		leftBase, rightBase = e.splitBase(base, knownBits)
+	case base.cursor != inactive:
+		leftBase, rightBase = alignChildren(e, base, e.readHeader(n))
 	}
-	e.encodeNode(left, leftCursor, h.depth+1, leftBase)
-	e.encodeNode(right, rightCursor, h.depth+1, rightBase)
+	e.encodeNode(n.Child(0), left, depth+1, leftBase)
+	e.encodeNode(n.Child(1), right, depth+1, rightBase)
+}
+
+func (e *encoder) writePrefix(n trie.Node, knownBits int) {
+	e.writeGolomb(n.Depth() - knownBits)
+	for index := knownBits; index < n.Depth(); {
+		key, count := n.Key(), min(n.Depth()-index, wordBits-index%wordBits)
+		word := bits.Reverse64(binary.BigEndian.Uint64(key[index/wordBits*8:])) >> (index % wordBits)
+		e.writeBits(word, count) // The key is zero after its depth.
+		index += count
+	}
 }
 
 func (e *encoder) encodeLeaf(leaf trie.Node) {

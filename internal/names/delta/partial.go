@@ -141,20 +141,30 @@ func (p *Partial) getChildren(n storedNode) (left, right storedNode) {
 	return p.resolveNode(first, n.blockIndex), p.resolveNode(first[first.getLength():], n.blockIndex+first.countBlocks())
 }
 
-// readHeader requires that n is not pruned, and that h is zero.
-func (p *Partial) readHeader(n storedNode, h *header) {
+// getDepth and readHeader require that n is not pruned.
+func (n storedNode) getDepth() int {
+	if n.record[0] == kindLeaf {
+		return trie.KeyBits
+	}
+	return int(n.record[depthOffset])
+}
+
+func (p *Partial) readHeader(n storedNode) header {
+	h := header{depth: n.getDepth(), leafCount: n.countLeaves()}
+	p.readKey(n, &h.key)
+	return h
+}
+
+// readKey sets the bytes of key up to the depth of n.
+func (p *Partial) readKey(n storedNode, key *trie.Key) {
 	if n.isInBlock() {
-		*(*[prefixLength]byte)(h.key[:]) = p.blocks[n.blockIndex].prefix
+		*(*[prefixLength]byte)(key[:]) = p.blocks[n.blockIndex].prefix
 	}
-	if h.leafCount = n.countLeaves(); n.record[0] == kindLeaf {
-		h.depth = trie.KeyBits
-		copy(h.key[prefixLength:], n.record[hashEnd:])
-		return
-	}
-	h.depth = int(n.record[depthOffset])
-	start, end := getKeyRange(h.depth)
-	for index, keyByte := range n.record[keyOffset:][:end-start] {
-		h.key[start+index] = keyByte
+	if n.record[0] == kindLeaf {
+		copy(key[prefixLength:], n.record[hashEnd:])
+	} else {
+		start, end := getKeyRange(n.getDepth())
+		copy(key[start:end], n.record[keyOffset:])
 	}
 }
 
@@ -166,8 +176,8 @@ func (p *Partial) findNode(prefix trie.Prefix) storedNode {
 		n = storedNode{p.blocks[index].root, index}
 	}
 	for n.record != nil && n.record[0] != kindPruned {
-		var h header
-		if p.readHeader(n, &h); !h.overlaps(&key, prefix.Len()) {
+		h := p.readHeader(n)
+		if !h.overlaps(&key, prefix.Len()) {
 			return storedNode{}
 		}
 		if h.depth >= prefix.Len() {

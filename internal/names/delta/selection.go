@@ -9,7 +9,7 @@ package delta
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -42,12 +42,14 @@ func compareSelectors(a, b Selector) int {
 // byRankFlag is set in the encoding of MaxLeaves.
 const byRankFlag = 1 << 15
 
+const maxSampleSize = 1<<windowLengthBits - 1
+
 // A Sample chooses from a prefix that has more than MaxLeaves leaves. It takes two thirds of MaxLeaves consecutive ones,
 // from the rank that Path gives as a fraction of their number. Every leaf is then equally likely, whoever has chosen
 // the keys, and the committed leaf counts prove that they are the right ones.
 type Sample struct {
 	Path trie.Key
-	// MaxLeaves is below 32,768.
+	// MaxLeaves is at most maxSampleSize.
 	MaxLeaves uint16
 }
 
@@ -55,8 +57,8 @@ type Sample struct {
 func (s *Sample) Wire(c *wire.Codec) {
 	c.Fixed(s.Path[:])
 	encoded := s.MaxLeaves | byRankFlag
-	if wire.Uint16(c, &encoded); encoded < byRankFlag {
-		c.Fail(errors.New("sample is not by rank"))
+	if wire.Uint16(c, &encoded); encoded^byRankFlag > maxSampleSize {
+		c.Fail(fmt.Errorf("sample is not by rank, or has over %d leaves", maxSampleSize))
 	} else if c.Decoding() {
 		s.MaxLeaves = encoded &^ byRankFlag
 	}
