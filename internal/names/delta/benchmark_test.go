@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -88,6 +89,11 @@ func BenchmarkSync(b *testing.B) {
 			partials, bases := make([]*Partial, cohortCount*cohortSize), make([]trie.Trie, cohortCount)
 			for index := range partials {
 				partials[index] = &Partial{selection: f.drawSelection()}
+			}
+			if os.Getenv("SORT") != "" {
+				for c := range slices.Chunk(partials, cohortSize) {
+					slices.SortFunc(c, func(a, b *Partial) int { return compareKeys(a.selection.sample.Path, b.selection.sample.Path) })
+				}
 			}
 			var encodeTimes, decodeTimes []time.Duration
 			encoded, length := make([][]byte, cohortSize), 0

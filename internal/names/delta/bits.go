@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"math/bits"
 )
 
 // A bitWriter interleaves bits and whole bytes. Each group of 8 bits, lowest first, occupies the byte
@@ -37,15 +36,36 @@ func (w *bitWriter) writeBit(bit bool) {
 	w.writeBits(value, 1)
 }
 
-// writeGolomb writes an exponential-Golomb code, which takes 1 bit for 0 and 2 more for each doubling. Each bit of value+1
-// after its highest follows a set bit, and a zero bit ends the code. Value is below 1<<32 - 1.
-func (w *bitWriter) writeGolomb(value int) {
-	length := bits.Len(uint(value+1)) - 1
-	spread := uint64(bits.Reverse32(uint32(value+1)) >> (32 - length))
-	for index, mask := range [...]uint64{0x0000ffff0000ffff, 0x00ff00ff00ff00ff, 0x0f0f0f0f0f0f0f0f, 0x3333333333333333, 0x5555555555555555} {
-		spread = (spread | spread<<(16>>index)) & mask
+// A golombCode is an exponential-Golomb code, which takes 1 bit for 0 and 2 more for each doubling. Each bit of value+1
+// after its highest follows a set bit, and a zero bit ends the code.
+type golombCode struct {
+	bits  uint64
+	count int
+}
+
+func computeGolombCode(value int) (code golombCode) {
+	for value++; value > 1; value /= 2 {
+		code = golombCode{code.bits<<2 | uint64(value&1)<<1 | 1, code.count + 2}
 	}
-	w.writeBits((spread<<1|0x5555555555555555)&(1<<(2*length)-1), 2*length+1)
+	code.count++
+	return code
+}
+
+var shortGolombCodes = func() (codes [128]golombCode) {
+	for value := range codes {
+		codes[value] = computeGolombCode(value)
+	}
+	return codes
+}()
+
+// writeGolomb takes a value below 1<<32 - 1.
+func (w *bitWriter) writeGolomb(value int) {
+	if uint(value) < uint(len(shortGolombCodes)) {
+		w.writeBits(shortGolombCodes[value].bits, shortGolombCodes[value].count)
+	} else {
+		code := computeGolombCode(value)
+		w.writeBits(code.bits, code.count)
+	}
 }
 
 func (w *bitWriter) writeSignedGolomb(value int) {

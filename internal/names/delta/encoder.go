@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"os"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -61,6 +62,9 @@ func appendDelta(output []byte, codec leafCodec, base, next *Version, maxLength 
 		root = baseNode[trie.Node]{base.Trie.RootNode(), base.Selection.getRootCursor()}
 	}
 	e.writeBit(!root.node.IsZero())
+	if os.Getenv("NOPF") == "" {
+		prefetchPaths(root.node, next)
+	}
 	if e.encodeNode(next.Trie.RootNode(), next.Selection.getRootCursor(), 0, root); e.isTooLarge() {
 		return nil, ErrTooLarge
 	}
