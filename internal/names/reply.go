@@ -9,9 +9,15 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// buildReplies runs off the loop, and returns the buffer for the next batch. Resolvers that share a round mostly shared
+// A replyWorker holds the memory that one batch of replies after another uses.
+type replyWorker struct {
+	encoder delta.Encoder
+	delta   []byte
+}
+
+// buildReplies runs off the loop. Resolvers that share a round mostly shared
 // their previous one, so a batch needs few distinct consistency proofs.
-func (s *Server) buildReplies(buffer []byte, batch []*pendingSync, membership *schema.Membership) []byte {
+func (s *Server) buildReplies(w *replyWorker, batch []*pendingSync, membership *schema.Membership) {
 	workcount.Add(workcount.SyncReply, len(batch))
 	headers := map[headerKey]SyncReply{}
 	for _, pending := range batch {
@@ -19,9 +25,9 @@ func (s *Server) buildReplies(buffer []byte, batch []*pendingSync, membership *s
 		switch {
 		case err != nil:
 		case pending.Mirror != nil:
-			buffer, err = s.appendMirrorUpdate(buffer[:0], pending)
+			w.delta, err = s.appendMirrorUpdate(w.delta[:0], pending)
 		default:
-			buffer, err = delta.Append(buffer[:0], &pending.base, &pending.next, MaxDeltaLength)
+			w.delta, err = w.encoder.Append(w.delta[:0], &pending.base, &pending.next, MaxDeltaLength)
 		}
 		switch {
 		case errors.Is(err, errBaseNotRetained):
@@ -32,14 +38,13 @@ func (s *Server) buildReplies(buffer []byte, batch []*pendingSync, membership *s
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
 		default:
 			const headAndProofLength = 3 << 10
-			reply.Freshness, reply.Relayed, reply.Delta, reply.RefreshInterval = pending.freshness, pending.relayed, buffer, pending.interval
-			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(buffer)), &reply)
+			reply.Freshness, reply.Relayed, reply.Delta, reply.RefreshInterval = pending.freshness, pending.relayed, w.delta, pending.interval
+			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(w.delta)), &reply)
 		}
 	}
-	if cap(buffer) > 1<<20 { // Few replies need so much.
-		return nil
+	if w.encoder.Reset(); cap(w.delta) > 1<<20 { // Few replies need so much.
+		w.delta = nil
 	}
-	return buffer
 }
 
 type headerKey struct {

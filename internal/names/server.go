@@ -89,9 +89,8 @@ type Server struct {
 	syncingRelays map[string]bool
 	// isRelayBatch says whether the last batch came from readyForRelays.
 	isRelayBatch bool
-	// idleWorkers holds the buffer of each.
-	idleWorkers [][]byte
-	workerCount int
+	idleWorkers  []*replyWorker
+	workerCount  int
 }
 
 // A pendingSync is an accepted request that has no reply yet.
@@ -228,12 +227,12 @@ func (s *Server) refuseSync(pending *pendingSync, refusal *schema.Refusal) {
 
 func (s *Server) startWorkers() {
 	for len(s.ready)+len(s.readyForRelays) > 0 && len(s.idleWorkers) > 0 {
-		batch, buffer := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1]
+		batch, worker := s.takeBatch(), s.idleWorkers[len(s.idleWorkers)-1]
 		s.paceBatch(batch)
 		s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
 		membership := s.config.Membership()
-		s.config.Scheduler.Go(sched.Urgent, func() { buffer = s.buildReplies(buffer, batch, membership) }, func() {
-			s.idleWorkers = append(s.idleWorkers, buffer)
+		s.config.Scheduler.Go(sched.Urgent, func() { s.buildReplies(worker, batch, membership) }, func() {
+			s.idleWorkers = append(s.idleWorkers, worker)
 			for _, pending := range batch {
 				s.finishBuild(pending)
 				s.finishSync(pending)

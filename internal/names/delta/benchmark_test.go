@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -90,18 +89,14 @@ func BenchmarkSync(b *testing.B) {
 			for index := range partials {
 				partials[index] = &Partial{selection: f.drawSelection()}
 			}
-			if os.Getenv("SORT") != "" {
-				for c := range slices.Chunk(partials, cohortSize) {
-					slices.SortFunc(c, func(a, b *Partial) int { return compareKeys(a.selection.sample.Path, b.selection.sample.Path) })
-				}
-			}
+			var encoder Encoder
 			var encodeTimes, decodeTimes []time.Duration
 			encoded, length := make([][]byte, cohortSize), 0
 			syncCohort := func() {
 				cohort, next := len(encodeTimes)%cohortCount, f.replaceInstances(changeRate/2/10)
 				members, start := partials[cohort*cohortSize:][:cohortSize], time.Now()
 				for index, partial := range members {
-					encoded[index], _ = Append(encoded[index][:0], &Version{bases[cohort], partial.selection}, &Version{next, partial.selection}, math.MaxInt)
+					encoded[index], _ = encoder.Append(encoded[index][:0], &Version{bases[cohort], partial.selection}, &Version{next, partial.selection}, math.MaxInt)
 				}
 				encodeTimes, start, length = append(encodeTimes, time.Since(start)), time.Now(), 0
 				for index, partial := range members {

@@ -58,19 +58,22 @@ var shortGolombCodes = func() (codes [128]golombCode) {
 	return codes
 }()
 
-// writeGolomb takes a value below 1<<32 - 1.
-func (w *bitWriter) writeGolomb(value int) {
+// getGolombCode takes a value below 1<<32 - 1.
+func getGolombCode(value int) golombCode {
 	if uint(value) < uint(len(shortGolombCodes)) {
-		w.writeBits(shortGolombCodes[value].bits, shortGolombCodes[value].count)
-	} else {
-		code := computeGolombCode(value)
-		w.writeBits(code.bits, code.count)
+		return shortGolombCodes[value]
 	}
+	return computeGolombCode(value)
 }
 
-func (w *bitWriter) writeSignedGolomb(value int) {
-	w.writeGolomb(max(2*value-1, -2*value))
+func getSignedGolombCode(value int) golombCode { return getGolombCode(max(2*value-1, -2*value)) }
+
+func (w *bitWriter) writeGolomb(value int) {
+	code := getGolombCode(value)
+	w.writeBits(code.bits, code.count)
 }
+
+func (w *bitWriter) writeSignedGolomb(value int) { w.writeGolomb(max(2*value-1, -2*value)) }
 
 // A bitReader reads the output of a bitWriter. Past the end of input it sets err and returns zeros.
 type bitReader struct {

@@ -68,6 +68,8 @@ func (c cursor) getWindow() window {
 func (c cursor) hasSelectors() bool { return c&selectorMask != 0 && c != allLeaves }
 func (c cursor) hasWindow() bool    { return c > selectorMask && c != allLeaves }
 
+func (c cursor) hasOnlyWindow() bool { return c != inactive && c&selectorMask == 0 }
+
 func makeRangeCursor(first, end int) cursor {
 	if first == end {
 		return inactive
@@ -99,14 +101,7 @@ func (s *Selection) enter(c cursor, h *header) cursor {
 	first, end := c.getRange()
 	c &^= selectorMask
 	if h.depth < wordBits && s.words != nil {
-		low := binary.BigEndian.Uint64(h.key[:])
-		for first < end && s.words[first] < low {
-			first++
-		}
-		for first < end && s.words[end-1] > low|^uint64(0)>>h.depth {
-			end--
-		}
-		return c | makeRangeCursor(first, end)
+		return c | makeRangeCursor(trimRange(s.words, first, end, binary.BigEndian.Uint64(h.key[:]), h.depth))
 	}
 	// In sorted order, the selectors strictly inside h are contiguous, and follow those that contain h.
 	windowCursor := c
@@ -153,10 +148,26 @@ func (s *Selection) findFirstOnRight(first, end, depth int) int {
 			return getBit(&key, depth) == 1
 		})
 	}
-	for _, word := range s.words[first:end] { // Most ranges are short, and this has no branch to mispredict.
-		end -= int(word << (uint(depth) % wordBits) >> (wordBits - 1))
+	return end - countOnRight(s.words[first:end], depth)
+}
+
+// countOnRight counts the words whose bit at depth is set. Most lists are short, and a binary search would mispredict more.
+func countOnRight(words []uint64, depth int) (count int) {
+	for _, word := range words {
+		count += int(word << (uint(depth) % wordBits) >> (wordBits - 1))
 	}
-	return end
+	return count
+}
+
+// trimRange returns the part of the range of sorted words that starts with depth bits of prefix.
+func trimRange(words []uint64, first, end int, prefix uint64, depth int) (newFirst, newEnd int) {
+	for first < end && words[first] < prefix {
+		first++
+	}
+	for first < end && words[end-1] > prefix|^uint64(0)>>depth {
+		end--
+	}
+	return first, end
 }
 
 // A selectionPair is the Selection that a Partial holds, and the one that a delta gives it.

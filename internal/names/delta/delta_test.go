@@ -101,7 +101,7 @@ func (m *model) checkSelector(t *testing.T, source Source, sample Sample, select
 
 func mustEncode(t testing.TB, base, next Version) []byte {
 	t.Helper()
-	encoded, err := appendDelta(nil, xorCodec{}, &base, &next, 16<<20)
+	encoded, err := new(Encoder).appendDelta(nil, xorCodec{}, &base, &next, 16<<20)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -233,7 +233,7 @@ func TestIncompleteDeltaIsRejected(t *testing.T) {
 
 func TestAppendLimitsLength(t *testing.T) {
 	f := newDeltaFixture(t, testSamples[0])
-	if _, err := appendDelta(nil, xorCodec{}, &Version{}, &f.next, 100); !errors.Is(err, ErrTooLarge) {
+	if _, err := new(Encoder).appendDelta(nil, xorCodec{}, &Version{}, &f.next, 100); !errors.Is(err, ErrTooLarge) {
 		t.Fatalf("error is %v, expected ErrTooLarge", err)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"os"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -48,24 +47,28 @@ type Version struct {
 
 // Append appends the delta that moves a Partial of base to a Partial of next. With an empty base it is a self-contained
 // proof, which applies to any Partial. Its length is proportional to what differs between the two. MaxLength includes output.
-func Append(output []byte, base, next *Version, maxLength int) ([]byte, error) {
-	return appendDelta(output, nameCodec, base, next, maxLength)
+func (x *Encoder) Append(output []byte, base, next *Version, maxLength int) ([]byte, error) {
+	return x.appendDelta(output, nameCodec, base, next, maxLength)
 }
 
-func appendDelta(output []byte, codec leafCodec, base, next *Version, maxLength int) ([]byte, error) {
+func (x *Encoder) appendDelta(output []byte, codec leafCodec, base, next *Version, maxLength int) ([]byte, error) {
 	if next.Trie.Len() == 0 {
 		return append(output, 0), nil
 	}
-	e := &encoder{bitWriter: bitWriter{output: output}, selectionPair: makeSelectionPair(&base.Selection, &next.Selection), codec: codec, maxLength: maxLength}
+	e := &encoder{bitWriter: bitWriter{output: output}, selectionPair: makeSelectionPair(&base.Selection, &next.Selection), index: x, codec: codec, maxLength: maxLength}
 	var root baseNode[trie.Node]
 	if base.Trie.Len() > 0 && base.Selection.sample == next.Selection.sample {
 		root = baseNode[trie.Node]{base.Trie.RootNode(), base.Selection.getRootCursor()}
 	}
 	e.writeBit(!root.node.IsZero())
-	if os.Getenv("NOPF") == "" {
-		prefetchPaths(root.node, next)
+	if !root.node.IsZero() && e.isShared && e.next.words != nil {
+		x.useVersions(base.Trie, next.Trie)
+		x.prefetchWindows(e.next)
+		e.encodeEntry(0, 0, len(e.next.words), 0)
+	} else {
+		e.encodeNode(next.Trie.RootNode(), next.Selection.getRootCursor(), 0, root)
 	}
-	if e.encodeNode(next.Trie.RootNode(), next.Selection.getRootCursor(), 0, root); e.isTooLarge() {
+	if e.isTooLarge() {
 		return nil, ErrTooLarge
 	}
 	return e.output, nil
@@ -75,6 +78,7 @@ type encoder struct {
 	bitWriter
 	selectionPair
 	codec                leafCodec
+	index                *Encoder
 	reference            trie.Node
 	nodeCount, maxLength int
 	isInBitGroup         bool
@@ -118,6 +122,8 @@ func (e *encoder) encodeNode(n trie.Node, c cursor, knownBits int, base baseNode
 	case c == inactive:
 		e.output = appendHash(e.output, n.Hash())
 	case e.isTooLarge():
+	case c.hasOnlyWindow() && base.cursor.hasOnlyWindow() && base.node.IsSame(n):
+		e.encodeMovedWindow(n, base.cursor.getWindow(), c.getWindow())
 	case !e.isInBitGroup && startsBitGroup(base.cursor, c):
 		if base.cursor == inactive {
 			n.Prefetch()
