@@ -68,8 +68,6 @@ func (c cursor) getWindow() window {
 func (c cursor) hasSelectors() bool { return c&selectorMask != 0 && c != allLeaves }
 func (c cursor) hasWindow() bool    { return c > selectorMask && c != allLeaves }
 
-func (c cursor) hasOnlyWindow() bool { return c != inactive && c&selectorMask == 0 }
-
 func makeRangeCursor(first, end int) cursor {
 	if first == end {
 		return inactive

@@ -63,7 +63,6 @@ func (x *Encoder) appendDelta(output []byte, codec leafCodec, base, next *Versio
 	e.writeBit(!root.node.IsZero())
 	if !root.node.IsZero() && e.isShared && e.next.words != nil {
 		x.useVersions(base.Trie, next.Trie)
-		x.prefetchWindows(e.next)
 		e.encodeEntry(0, 0, len(e.next.words), 0)
 	} else {
 		e.encodeNode(next.Trie.RootNode(), next.Selection.getRootCursor(), 0, root)
@@ -122,8 +121,6 @@ func (e *encoder) encodeNode(n trie.Node, c cursor, knownBits int, base baseNode
 	case c == inactive:
 		e.output = appendHash(e.output, n.Hash())
 	case e.isTooLarge():
-	case c.hasOnlyWindow() && base.cursor.hasOnlyWindow() && base.node.IsSame(n):
-		e.encodeMovedWindow(n, base.cursor.getWindow(), c.getWindow())
 	case !e.isInBitGroup && startsBitGroup(base.cursor, c):
 		if base.cursor == inactive {
 			n.Prefetch()

@@ -2,9 +2,7 @@ package delta
 
 import (
 	"encoding/binary"
-	"runtime"
 
-	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -20,9 +18,6 @@ type Encoder struct {
 	entries []entry
 	hashes  []schema.Hash
 	nodes   []nodePair
-	// largeServices holds the entries' changed services that have a window, by their first word.
-	largeServices map[uint64]trie.Node
-	walks         []walk
 }
 
 type nodePair struct{ base, next trie.Node }
@@ -43,15 +38,12 @@ type entry struct {
 // Reset makes the Encoder retain no trie.
 func (x *Encoder) Reset() {
 	clear(x.nodes)
-	clear(x.largeServices)
-	*x = Encoder{entries: x.entries[:0], hashes: x.hashes[:0], nodes: x.nodes[:0], largeServices: x.largeServices}
+	*x = Encoder{entries: x.entries[:0], hashes: x.hashes[:0], nodes: x.nodes[:0]}
 }
 
 func (x *Encoder) useVersions(base, next trie.Trie) {
 	if x.base.Root() != base.Root() || x.next.Root() != next.Root() {
-		if x.Reset(); x.largeServices == nil {
-			x.largeServices = map[uint64]trie.Node{}
-		}
+		x.Reset()
 		x.base, x.next = base, next
 		x.addEntry(base.RootNode(), next.RootNode())
 	}
@@ -69,10 +61,6 @@ func (x *Encoder) addEntry(base, next trie.Node) {
 		if key == base.Key() && count.count <= 30 { // The node is changed, and has the prefix of its base.
 			added = entry{prefix: binary.BigEndian.Uint64(key[:]), depth: uint8(next.Depth()), bits: uint32(count.bits<<2 | 0b10), bitCount: uint8(count.count + 2)}
 		}
-	}
-	if !added.isUnchanged && next.Depth() >= nametrie.ServiceBits && next.LeafCount() > nametrie.SampleSize {
-		key := next.Key()
-		x.largeServices[binary.BigEndian.Uint64(key[:])] = next
 	}
 	x.entries, x.hashes, x.nodes = append(x.entries, added), append(x.hashes, hash), append(x.nodes, nodePair{base, next})
 }
@@ -110,61 +98,5 @@ func (e *encoder) encodeEntry(index uint32, first, end, knownBits int) {
 		middle := end - countOnRight(words[first:end], depth)
 		e.encodeEntry(firstChild, first, middle, depth+1)
 		index, first, knownBits = firstChild+1, middle, depth+1
-	}
-}
-
-// encodeMovedWindow is encodeChanged for an inner node that the two versions share, and of which held and next select different windows.
-func (e *encoder) encodeMovedWindow(n trie.Node, held, next window) {
-	children, leafCount := [2]trie.Node{n.Child(0), n.Child(1)}, n.LeafCount()
-	leftCount := children[0].LeafCount()
-	e.writeBits(0b01, 2) // It has the prefix and the leaf count of its base.
-	e.writeSignedGolomb(leftCount - leafCount/2)
-	var helds, nexts [2]window
-	helds[0], helds[1] = held.split(leftCount, leafCount)
-	nexts[0], nexts[1] = next.split(leftCount, leafCount)
-	for side, count := range [2]int{leftCount, leafCount - leftCount} {
-		switch held, next := helds[side], nexts[side]; {
-		case next.length == 0 || next == held:
-			e.writeBits(1, 1)
-		case held.length > 0 && int(max(held.length, next.length)) < count:
-			e.encodeMovedWindow(children[side], held, next)
-		default:
-			e.encodeNode(children[side], makeWindowCursor(next, count), n.Depth()+1, baseNode[trie.Node]{children[side], makeWindowCursor(held, count)})
-		}
-	}
-}
-
-// A walk descends from node to the leaf with rank.
-type walk struct {
-	node trie.Node
-	rank int
-}
-
-// prefetchWindows loads the paths to the edges of the windows of selection in the changed services that earlier deltas have
-// reached. The walks advance one level at a time, so their cache misses overlap, whereas encodeNode would wait for each.
-func (x *Encoder) prefetchWindows(selection *Selection) {
-	walks := x.walks[:0]
-	for _, word := range selection.words {
-		if service, found := x.largeServices[word]; found {
-			w := selection.sample.chooseWindow(service.LeafCount())
-			walks = append(walks, walk{service, int(w.start)}, walk{service, int(w.start+w.length-1) % service.LeafCount()})
-		}
-	}
-	for x.walks = walks; len(walks) > 0; {
-		loaded, count := 0, 0
-		for _, w := range walks {
-			loaded |= w.node.Child(0).Depth() | w.node.Child(1).Depth()
-		}
-		runtime.KeepAlive(loaded)
-		for _, w := range walks {
-			side, leftCount := 0, w.node.Child(0).LeafCount()
-			if w.rank >= leftCount {
-				side = 1
-			}
-			if walks[count] = (walk{w.node.Child(side), w.rank - side*leftCount}); !walks[count].node.IsLeaf() {
-				count++
-			}
-		}
-		walks = walks[:count]
 	}
 }

@@ -110,7 +110,32 @@ func appendName(output, name []byte) ([]byte, bool) {
 
 func getPortText(address []byte) []byte { return address[bytes.LastIndexByte(address, ':')+1:] }
 
+// parseIPv4 splits a canonical IPv4 address and port, of which it returns the colon too. It is several times as fast as package netip.
+func parseIPv4(address []byte) (ip [4]byte, port []byte, ok bool) {
+	end := 0
+	for index, separator := range []byte("...:") {
+		octet, length := parseDecimal(address[end:])
+		if end += length + 1; length == 0 || octet > math.MaxUint8 || end >= len(address) || address[end-1] != separator {
+			return ip, nil, false
+		}
+		ip[index] = byte(octet)
+	}
+	number, length := parseDecimal(address[end:])
+	return ip, address[end-1:], end+length == len(address) && number <= math.MaxUint16
+}
+
+// parseDecimal parses up to 5 digits at the start of text, or only the first if that is a zero.
+func parseDecimal(text []byte) (value, length int) {
+	for ; length < min(len(text), 5) && text[length]-'0' <= 9 && (length == 0 || value > 0); length++ {
+		value = 10*value + int(text[length]-'0')
+	}
+	return value, length
+}
+
 func appendAddress(output, address, reference []byte) (_ []byte, flags byte) {
+	if ip, port, ok := parseIPv4(address); ok && bytes.HasSuffix(reference, port) {
+		return append(output, ip[:]...), flagIPv4 | flagSamePort
+	}
 	parsed, err := netip.ParseAddrPort(string(address))
 	if err != nil || parsed.Addr().Zone() != "" || !bytes.Equal(parsed.AppendTo(make([]byte, 0, 64)), address) {
 		return appendString(output, address), 0
@@ -160,6 +185,8 @@ func (r *leafReader) appendFields(value []byte, flags byte, reference []byte) []
 	for field, text := range references {
 		switch {
 		case flags&(1<<field) != 0:
+		case field == addressField && flags&(flagIPv4|flagSamePort) == flagIPv4|flagSamePort:
+			text = append(append(netip.AddrFrom4([4]byte(r.readBytes(4))).AppendTo(buffer), ':'), getPortText(text)...)
 		case field == addressField && flags&(flagIPv4|flagIPv6) != 0:
 			text = r.readAddress(flags, text).AppendTo(buffer)
 		case field == addressField || field == suffixField:

@@ -26,6 +26,9 @@ var packedCases = []struct {
 	{encodeEndpoint("r1.replica", "r1", "r1.example:7700", ""), 29},
 	{append(encodeEndpoint("billing", "b2", "", "east"), 1, 1, 'a'), 8},
 	{encodeEndpoint("Billing", "", "", ""), 15},
+	{encodeEndpoint("billing", "b2", "10.01.0.8:8443", "east"), 18},
+	{encodeEndpoint("billing", "b2", "10.1.0.256:8443", "east"), 19},
+	{encodeEndpoint("billing", "b2", "10.1.0.8:443", "east"), 9},
 	{nil, 3},
 }
 
