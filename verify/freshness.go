@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -36,7 +35,7 @@ func AttestationMessage(domain schema.Hash, nonceRoot tlog.Hash, size int64) []b
 
 // IsSignedBy reports whether key signed the attestation for nonceRoot.
 func (a *Attestation) IsSignedBy(key schema.PublicKey, domain schema.Hash, nonceRoot tlog.Hash) bool {
-	return ed25519.Verify(key[:], AttestationMessage(domain, nonceRoot, a.Size), a.Signature[:])
+	return isValidSignature(key, AttestationMessage(domain, nonceRoot, a.Size), a.Signature)
 }
 
 // A FreshnessProof shows that a quorum of members attested after a nonce was created.
