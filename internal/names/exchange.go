@@ -47,7 +47,7 @@ type exchange struct {
 
 // scheduleExchange sets the timer for the next sync, if the resolver needs one.
 func (r *Resolver) scheduleExchange() {
-	if r.exchange != nil || r.closed || r.isFallback && len(r.waiters) == 0 {
+	if r.exchange != nil || r.closed || r.owner != nil && len(r.waiters) == 0 {
 		return
 	}
 	current := r.view.Load()
@@ -74,7 +74,7 @@ func (r *Resolver) scheduleExchange() {
 func (r *Resolver) startExchange() {
 	base, now := r.view.Load().getSyncBase(), r.config.Scheduler.Now()
 	t := transition{base: base, startedAt: now, mirror: r.config.Mirror, isForRelay: r.downstream != nil}
-	if r.isFallback {
+	if r.owner != nil {
 		t.mayBeDropped = r.config.MayBeDropped
 	} else if !base.isFilling() && (now >= r.refreshAt || t.isForRelay) { // a timer may fire early, and a relay's every sync is a round
 		t.nonce, t.preimage = r.createNonce()
@@ -256,7 +256,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.mustReduce = e.isLinkTooSlow(verified, r.lastLatency)
 	r.publishView(verified)
 	if e.nonce != nil {
-		r.inheritFallbackQueries()
+		r.inheritFallbackRecords()
 		r.closeFallback()
 		if r.config.Heartbeats != nil {
 			r.config.Heartbeats.ObserveSeal(&verified.view.head.Seal)
@@ -277,7 +277,7 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 	r.resetRelayChoice(e)
 	r.correctLatency = 0
 	if e.nonce == nil {
-		r.nextSyncAt, r.isSuspended = retryAt, r.isFallback && !r.isRequired
+		r.nextSyncAt, r.isSuspended = retryAt, r.owner != nil && !r.isRequired
 		r.failStaleWatches(err)
 		r.finishExchange(err)
 		return

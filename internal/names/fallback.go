@@ -1,10 +1,8 @@
 package names
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -13,20 +11,6 @@ import (
 // Without a quorum such a replica may be the only one. A second Resolver, the fallback, then fetches the uncached
 // names of stale lookups and watches. It starts without a head, sends no nonce, and is closed by the next fresh sync.
 // It also serves the stale lookups that would otherwise wait for a sync that continues after replyTimeout.
-
-// These bound the fallback's names that one refresh adds, and their leaves, so that its reply stays short on a slow link.
-// A name with more leaves is the only one of its refresh: the fallback has fetched it within replyTimeout.
-const (
-	maxInheritedPerSync       = 16
-	maxInheritedLeavesPerSync = 96
-)
-
-// An inheritedQuery was cached by a fallback that a fresh sync has closed. It is idle at expiry.
-type inheritedQuery struct {
-	query     Query
-	expiry    time.Duration
-	leafCount int
-}
 
 // errEarlierEpoch reports a head that the latest known epoch has superseded.
 var errEarlierEpoch = errors.New("head precedes the end of its epoch")
@@ -39,12 +23,12 @@ func mayBeBehind(err error) bool {
 
 // startFallback creates or resumes the fallback if no quorum has confirmed the view. It serves the waiting stale lookups and later ones.
 func (r *Resolver) startFallback() {
-	if r.isFallback || r.getActiveFallback() != nil || !r.hasLostQuorum() {
+	if r.owner != nil || r.getActiveFallback() != nil || !r.hasLostQuorum() {
 		return
 	}
 	if r.fallback.Load() == nil {
 		fallback, _ := NewResolver(ResolverConfig{Scheduler: r.config.Scheduler, Cluster: r.config.Cluster, Random: r.random, MayBeDropped: r.config.MayBeDropped}) // r.random never fails
-		fallback.isFallback = true
+		fallback.owner = r
 		r.fallback.Store(fallback)
 	}
 	r.fallback.Load().isSuspended = false
@@ -114,6 +98,7 @@ func (r *Resolver) failStaleWatches(syncError error) {
 // resolvePreferringFallback adds no waiter to r while the fallback exists: r may cache the record, and then no sync would end that waiter.
 func (r *Resolver) resolvePreferringFallback(query Query, done func(Answer, error)) {
 	query.prefersFallback = false
+	r.dropInherited(func(record inheritedRecord) bool { return record.query == query.normalize() }) // Its head is not that of the other record.
 	fallback := r.fallback.Load()
 	if fallback == nil || !query.AllowStale {
 		r.Resolve(query, done)
@@ -135,41 +120,14 @@ func (r *Resolver) isFallbackSyncing() bool {
 
 // lookUpInFallback is Lookup for a query that an expired view cannot answer.
 func (r *Resolver) lookUpInFallback(query Query) (Answer, error) {
+	if record, found := r.getInherited()[query.normalize()]; found && !query.prefersFallback {
+		record.decodeOnce()
+		return Answer{Record: record.Record, Head: record.head, Stale: true}, nil
+	}
 	if fallback := r.fallback.Load(); fallback != nil {
 		return fallback.Lookup(query)
 	}
 	return Answer{}, ErrNotCached
-}
-
-// inheritFallbackQueries queues the names that the fallback caches for takeInheritedQueries, the latest expiry first.
-func (r *Resolver) inheritFallbackQueries() {
-	fallback := r.fallback.Load()
-	if fallback == nil {
-		return
-	}
-	cached := fallback.view.Load()
-	for _, record := range cached.subscribed {
-		expiry, _ := cached.rankRecord(record)
-		r.inheritedQueries = append(r.inheritedQueries, inheritedQuery{record.query, expiry, record.leafCount})
-	}
-	slices.SortStableFunc(r.inheritedQueries, func(a, b inheritedQuery) int { return cmp.Compare(b.expiry, a.expiry) })
-	r.inheritedQueries = r.inheritedQueries[:min(len(r.inheritedQueries), maxCachedNames)]
-}
-
-// takeInheritedQueries appends inherited queries that base lacks to added. Each is sent once, so none can make every sync time out.
-func (r *Resolver) takeInheritedQueries(base *view, added []Query) []Query {
-	maxCount, leafCount := min(len(added)+maxInheritedPerSync, maxAddedNames), 0
-	for len(r.inheritedQueries) > 0 && len(added) < maxCount {
-		next := r.inheritedQueries[0]
-		if next.expiry > r.config.Scheduler.Now() && base.records[next.query] == nil && !slices.Contains(added, next.query) {
-			if leafCount > 0 && leafCount+next.leafCount > maxInheritedLeavesPerSync {
-				break
-			}
-			added, leafCount = append(added, next.query), leafCount+next.leafCount
-		}
-		r.inheritedQueries = r.inheritedQueries[1:]
-	}
-	return added
 }
 
 func (r *Resolver) closeFallback() {

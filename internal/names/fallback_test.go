@@ -184,6 +184,46 @@ func (f *fixture) startFallback() {
 	}
 }
 
+// restoreQuorumForOneSync ends with every replica down.
+func (f *fixture) restoreQuorumForOneSync() {
+	f.Helper()
+	f.setDown(false, 1, 2, 3, 4, 5, 6)
+	if !f.clock.RunUntil(15*time.Second, func() bool { return f.resolver.Status().TTL > 0 }) {
+		f.Fatal("the resolver is stale 15 s after the quorum has returned")
+	}
+	f.setDown(true, 1, 2, 3, 4, 5, 6, 7)
+	f.clock.RunFor(10 * time.Second)
+}
+
+func TestShortQuorumKeepsTheNamesOfTheFallback(t *testing.T) {
+	f, _ := newFallbackFixture(t, 1)
+	f.restoreQuorumForOneSync()
+	if answer, err := f.resolver.Lookup(names.Query{Service: "db", AllowStale: true}); err != nil || !answer.Stale || len(answer.Endpoints) != 2 {
+		t.Errorf("service db gives %+v and %v, expected 2 stale endpoints", answer.Record, err)
+	}
+}
+
+// The newer answer is derived from the service's record, which is then evicted.
+func TestStaleAnswerNeverReturnsToAnInheritedRecord(t *testing.T) {
+	f, _ := newFallbackFixture(t, 1)
+	instance := names.Query{Service: "s0", Instance: "i0", AllowStale: true}
+	if answer, err := f.resolve(instance); err != nil || len(answer.Endpoints) != 1 {
+		t.Fatalf("the instance gives %+v and %v, expected its endpoint", answer.Record, err)
+	}
+	f.Commit(makeRemoval("s0", "i0"))
+	f.restoreQuorumForOneSync()
+	f.setDown(false, 7)
+	if _, err := f.resolve(names.Query{Service: "s0", AllowStale: true}); err != nil {
+		t.Fatal(err)
+	}
+	for range 24 {
+		if answer, err := f.resolver.Lookup(instance); err == nil && len(answer.Endpoints) > 0 {
+			t.Fatalf("the removed instance gives %v at %v", answer.Endpoints, f.clock.Now())
+		}
+		f.clock.RunFor(30 * time.Second)
+	}
+}
+
 func TestNamesOfTheFallbackStayCachedAfterAFreshSync(t *testing.T) {
 	f, queries := newFallbackFixture(t, 40)
 	for _, query := range queries {

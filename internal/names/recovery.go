@@ -12,6 +12,7 @@ var errHeadDropped = errors.New("an admin recovery has dropped the resolver's he
 // asks for a self-contained proof, and needs no consistency with that head. Cached names and watches stay.
 func (r *Resolver) DropHead(isDropped func(*schema.Head) bool) (wasDropped bool) {
 	r.closeFallback()
+	r.dropInherited(func(record inheritedRecord) bool { return isDropped(record.head) })
 	next := *r.view.Load()
 	if head := next.getSyncHead(); head == nil || !isDropped(head) {
 		return false

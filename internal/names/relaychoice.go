@@ -85,7 +85,7 @@ func (r *Resolver) handleRelayFailure(e *exchange, err error) {
 func (r *Resolver) leaveRelays(e *exchange) {
 	isCovered := e.claimsOutage
 	if e.nonce == nil { // Only a replica can answer a stale lookup, and the reserved watches can wait.
-		isCovered = len(r.waiters) == 0 && !slices.ContainsFunc(r.watches, r.awaitsStaleRecord) && !r.isFallback
+		isCovered = len(r.waiters) == 0 && !slices.ContainsFunc(r.watches, r.awaitsStaleRecord) && r.owner == nil
 	}
 	switch {
 	case r.exchange != e:

@@ -101,13 +101,16 @@ type Resolver struct {
 	relayQueries []Query
 	// downstream is the Relay whose mirror this Resolver is, or nil.
 	downstream *Relay
-	// fallback, unless nil, has isFallback set. See fallback.go.
-	fallback                      atomic.Pointer[Resolver]
-	isFallback, isAnswerScheduled bool
+	// fallback may be nil. See fallback.go.
+	fallback          atomic.Pointer[Resolver]
+	isAnswerScheduled bool
 	// A failed sync suspends a fallback unless isRequired is set: the abandoned replies of two resolvers can saturate
 	// a slow link. A suspended fallback still answers from its cache.
 	isSuspended, isRequired bool
-	inheritedQueries        []inheritedQuery
+	// owner is the Resolver whose fallback this is, or nil.
+	owner          *Resolver
+	inherited      atomic.Pointer[inheritedRecords]
+	inheritedQueue []inheritedRecord
 }
 
 // A waiter is a Resolve call that awaits a sync.
@@ -191,6 +194,7 @@ func (r *Resolver) Close() {
 
 // publishView makes an update visible. Revalidate depends on the order of these steps.
 func (r *Resolver) publishView(u *update) {
+	cmp.Or(r.owner, r).dropInherited(u.view.canAnswer)
 	for _, record := range u.retired {
 		record.current.Store(false)
 	}

@@ -143,7 +143,10 @@ func NewServer(config ServerConfig) *Server {
 }
 
 func (s *Server) setWorkerCount(count int) {
-	s.workerCount, s.idleWorkers = count, make([][]byte, count)
+	s.workerCount, s.idleWorkers = count, nil
+	for range count {
+		s.idleWorkers = append(s.idleWorkers, new(replyWorker))
+	}
 }
 
 // SetHead makes the Server serve a committed head and the name trie that its seal commits to. It

@@ -68,7 +68,7 @@ func (x *Encoder) addEntry(base, next trie.Node) {
 // encodeEntry is encodeNode for a node that the selectors from first to before end reach in both versions.
 func (e *encoder) encodeEntry(index uint32, first, end, knownBits int) {
 	x, words := e.index, e.next.words
-	for ; ; e.nodeCount++ {
+	for ; ; e.nodeCount += 2 {
 		current := &x.entries[index]
 		switch {
 		case current.isUnchanged:
