@@ -18,8 +18,6 @@ type header struct {
 	depth, leafCount int
 }
 
-func (h *header) isLeaf() bool { return h.depth == trie.KeyBits }
-
 // overlaps reports whether the prefix of h contains the first length bits of key, or is contained in them.
 func (h *header) overlaps(key *trie.Key, length int) bool {
 	return countCommonBits(&h.key, key) >= min(h.depth, length)
