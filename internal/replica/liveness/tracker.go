@@ -12,8 +12,9 @@ import (
 const (
 	// If fewer than one in minHeardRatio of the hosts were heard in the last hearingWindow, the fault is
 	// taken to be the cluster's or its network's. While some are heard, that holds only for maxPartialIsolation,
-	// since a fleet may really have shrunk.
-	minHeardRatio       = 4
+	// since a fleet may really have shrunk. Liars and relays can show a member only a third of the live hosts, so the
+	// ratio must exceed 4.5 for the loss of one region in three.
+	minHeardRatio       = 5
 	maxPartialIsolation = 2 * time.Minute
 	// reconnectDelay is the time from a member's first tick with a quorum until the hosts can reach it.
 	reconnectDelay = 3 * time.Second
