@@ -54,7 +54,8 @@ type Config struct {
 	// because every change in the fleet then costs this client bandwidth and memory; turn it on to
 	// look up more than 4,096 services. See journal/names-partial-trie.md.
 	MirrorNames bool
-	// DialContext opens every TCP connection: to replicas, to relays and, for Dial, to instances. If
+	// DialContext opens the UDP sockets of heartbeats, which it may refuse, and every TCP connection:
+	// to replicas, to relays and, for Dial, to instances. If
 	// nil, a zero net.Dialer does.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Logger gets failures in the background. If nil, they are discarded.

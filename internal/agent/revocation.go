@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
+	"weak"
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
@@ -36,23 +38,27 @@ type revocationFiles struct {
 	// decodedLists are those of the last file that was decoded, whose SHA-256 is decodedDigest.
 	decodedLists  []*x509.RevocationList
 	decodedDigest [sha256.Size]byte
-	// encoded is the PEM of encodedList.
-	encodedList *revocation.List
-	encoded     []byte
+	// The PEM of encodedList starts at encodedStart. It is longer than the list, so it is kept only while a writer uses it.
+	encodedList   *revocation.List
+	encodedStart  weak.Pointer[byte]
+	encodedLength int
 }
 
 // encodeList returns the content of the file for list. It is shared and must not be modified.
 func (f *revocationFiles) encodeList(list *revocation.List) []byte {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !isSameList(list, f.encodedList) {
-		f.encoded = credentials.EncodeRevocationLists(list.ListAll())
+	start := f.encodedStart.Value()
+	if start == nil || !isSameList(list, f.encodedList) {
+		encoded := credentials.EncodeRevocationLists(list.ListAll())
+		start = &encoded[0]
+		f.encodedStart, f.encodedLength = weak.Make(start), len(encoded)
 	}
 	f.encodedList = list
 	if list.Receipt != nil {
 		f.decodedLists, f.decodedDigest = nil, [sha256.Size]byte{}
 	}
-	return f.encoded
+	return unsafe.Slice(start, f.encodedLength)
 }
 
 // restoreList gives cluster the CRLs in root, and returns them.

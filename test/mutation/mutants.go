@@ -381,6 +381,16 @@ var mutants = []mutant{
 		"internal/state", "InstanceMovesOnceEveryProcessOfItsHolderIsDown",
 	},
 	{
+		"a relay can steer every direct heartbeat to a liar", "internal/names/heartbeat/sender.go",
+		"d.failed = append(d.failed, d.fallbackMember)", "",
+		"internal/names/heartbeat", "RelaysAndTwoLiarsCannotSilenceAHostWithoutDatagrams",
+	},
+	{
+		"a block of the CRL keeps its expired entries", "internal/state/revocationblocks.go",
+		"block.minEndAge < b.age && block.minNotAfter < b.time", "false",
+		"internal/state", "ListFollowsRevocationsAndExpiriesInEveryBlock",
+	},
+	{
 		"a withheld row counts from its arrival", "internal/replica/liveness/tracker.go",
 		"max(s.heardAt, now-age)", "now",
 		"internal/replica/liveness", "WithheldRowCountsFromItsCreation",

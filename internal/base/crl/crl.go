@@ -50,10 +50,25 @@ func Split(der []byte) (parts Parts, err error) {
 }
 
 // Join is the inverse of Split.
-func (p *Parts) Join() []byte {
-	prefix, suffix := FrameTBS(p.Prefix, len(p.Entries), p.Suffix)
-	header := encodeSequenceHeader(len(prefix) + len(p.Entries) + len(suffix) + len(p.Signature))
-	return bytes.Join([][]byte{header, prefix, p.Entries, suffix, p.Signature}, nil)
+func (p *Parts) Join() []byte { return p.joinWithChanges(Changes{}) }
+
+// maxHeaderLength is that of the three SEQUENCE headers before the first entry.
+const maxHeaderLength = 3 * 10
+
+// joinWithChanges copies the entries only once, since a long list is most of an agent's memory. It leaves room before them
+// for the headers, which depend on their length.
+func (p *Parts) joinWithChanges(changes Changes) []byte {
+	start := maxHeaderLength + len(p.Prefix)
+	output := p.Entries.appendMerged(make([]byte, start, start+len(p.Entries)+len(changes.Added)+len(p.Suffix)+len(p.Signature)), changes.Added, true)
+	if len(changes.Removed) > 0 {
+		output = output[start:].appendMerged(output[:start], changes.Removed, false)
+	}
+	entryLength := len(output) - start
+	before, after := FrameTBS(p.Prefix, entryLength, p.Suffix)
+	before = append(encodeSequenceHeader(len(before)+entryLength+len(after)+len(p.Signature)), before...)
+	output = output[start-len(before):]
+	copy(output, before)
+	return append(append(output, after...), p.Signature...)
 }
 
 // FrameTBS returns the bytes of a TBSCertList before and after its entryLength bytes of entries. The arguments are those of Parts.

@@ -7,8 +7,8 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 )
 
-// Changes lead from one set of entries to another. Both operations are idempotent, so the Changes of a sequence of
-// lists also apply to any list between its ends, unless that has an entry which none of the sequence has.
+// Changes lead from one set of entries to another. Their two sets are disjoint, and both operations are idempotent. So those
+// of a sequence of lists also apply to any list between its ends, unless that has an entry which none of the sequence has.
 type Changes struct{ Removed, Added Entries }
 
 // Compare returns the Changes from base to target. They alias neither.
@@ -58,6 +58,6 @@ func ApplyPatch(base, input []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("base of a CRL patch: %w", err)
 	}
-	decoded.target.Entries = parts.Entries.subtract(decoded.changes.Removed).unite(decoded.changes.Added)
-	return decoded.target.Join(), nil
+	decoded.target.Entries = parts.Entries
+	return decoded.target.joinWithChanges(decoded.changes), nil
 }

@@ -2,7 +2,6 @@ package revocation
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
@@ -19,8 +18,6 @@ const (
 	revokedHostInterval = 3 * time.Second
 	// fetchTimeout doubles with each failure, so that a long list cannot outlast every fetch.
 	fetchTimeout = 5 * time.Second
-	// After maxRelayedFailures fetches, the next goes to the replicas even if the relays claim to wait for them.
-	maxRelayedFailures = 2
 )
 
 // A poller decides when a Tracker fetches. It runs one fetch at a time.
@@ -156,16 +153,8 @@ func (p *poller) getInterval() time.Duration {
 	return cmp.Or(p.config.Interval, interval)
 }
 
-// newFetchScope has no visible deadline for the first fetches of a host with relays. A call would otherwise turn to the replicas
-// before it, and the whole fleet would do so whenever they sign a list late.
 func (p *poller) newFetchScope() *sched.Scope {
-	timeout := backoff.Compute(p.env.Random, fetchTimeout, defaultInterval, p.failureCount+1)
-	if !p.config.Peers.HasRelays() || p.failureCount >= maxRelayedFailures {
-		return p.env.Lifetime.WithTimeout(timeout)
-	}
-	scope := p.env.Lifetime.NewChild()
-	scope.After(timeout, func() { scope.Cancel(context.DeadlineExceeded) })
-	return scope
+	return p.env.Lifetime.WithTimeout(backoff.Compute(p.env.Random, fetchTimeout, defaultInterval, p.failureCount+1))
 }
 
 // pollWithTimeout gets the latest CRL without a sync. The one replica that a fetch asks may be behind, or lie.

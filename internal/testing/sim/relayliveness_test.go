@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -143,4 +144,44 @@ func TestLyingRelaysKeepNoHostOnAnOldRevocationList(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRegionLeavesInTimeAndReturnsWithOneRequestPerProcess(t *testing.T) {
+	const hostCount, lostSite = 18, 2
+	cluster, _ := bootAgents(t, schema.LatestStateVersion, 0)
+	cluster.Network.SiteDelay = 35 * time.Millisecond
+	for position, replica := range cluster.Replicas {
+		replica.Site = []int{2, 2, 1, 1, 0, 0, 0}[position]
+	}
+	_, err := cluster.StartRelays(0, 1, 2)
+	require(t, err)
+	var agents, survivors []*Agent
+	for number := range hostCount {
+		agent := startAgent(t, cluster, fmt.Sprintf("h%02d", number))
+		if agent.Site, agents = number%3, append(agents, agent); agent.Site != lostSite {
+			survivors = append(survivors, agent)
+		}
+	}
+	require(t, cluster.RunFor(10*time.Second))
+	requestCounts := map[string]int{}
+	for _, agent := range agents {
+		agent.Submitter.Commits.Subscribe(func(*submit.Result) { requestCounts[agent.Name]++ })
+	}
+	setRegionCut := func(isCut bool) {
+		for site := range lostSite {
+			cluster.Network.cutLinks[[2]int{site, lostSite}], cluster.Network.cutLinks[[2]int{lostSite, site}] = isCut, isCut
+		}
+	}
+	setRegionCut(true)
+	waitForMembers(t, cluster, withdrawalTimeout, survivors...)
+	require(t, cluster.RunFor(time.Minute))
+	setRegionCut(false)
+	waitForMembers(t, cluster, 15*time.Second, agents...)
+	require(t, cluster.RunFor(time.Minute))
+	for _, agent := range agents {
+		if expected := agent.Site / lostSite; requestCounts[agent.Name] != expected {
+			t.Errorf("%s of site %d has committed %d requests, expected %d", agent.Name, agent.Site, requestCounts[agent.Name], expected)
+		}
+	}
+	requireNeverMarked(t, cluster, survivors...)
 }

@@ -1,0 +1,57 @@
+# Heartbeats take a relay, then datagrams, then a connection
+
+## Problem
+
+[Heartbeat rows](heartbeat-rows.md) could be forwarded by anybody, but only a replica did so. Each of 100,000 hosts therefore kept a replica connection for
+one call every 4 s. Moving that to relays is easy. The difficulty is the fallback: any number of relays may drop rows, so a host needs a direct path, and
+a host cannot tell a lying relay from three stopped members. A fallback that dials would send the whole fleet to the four members that still run.
+
+## Decision
+
+One round lasts at most 2 s and has up to three paths. Their acknowledgements add up.
+
+1. The relay sends each member a column every 100 ms, on connections that carry nothing else.
+2. When its reply has fewer than five valid acknowledgements, or after 1.2 s, the host sends a datagram to each member that is missing.
+3. After 8 s without a delivery on those two, one member that neither has reached forwards the round over TCP.
+
+| Option | Why it lost |
+|---|---|
+| TCP as the only direct path | The loss of all relays makes 14,000 to 36,000 handshakes per replica, at the lowest priority, within the 17 s that remain. |
+| Datagrams as the first path | A study measured 5.4 µs each and up to 6% loss at 100,000 a second. A row in a column takes 0.4 µs. |
+| Datagrams from the round after a failure | A relay can alternate the members that it serves, and a host that has paused for 15 s has only one round left. |
+| A TCP connection to each missing member | Five or more connections for each host where UDP is blocked, against one. |
+| Relays vouch for their hosts; XOR-aggregated MACs | See [heartbeat-rows.md](heartbeat-rows.md). |
+
+**Only unreached members are dialled.** A member answers every datagram, with zeros for a row that it cannot verify, and repeats a random number that a relay
+does not know. So in an outage hosts dial only the stopped members. A host that is marked down, or whose key a starting member has yet to derive, dials none.
+
+**A relay is demoted only on proof,** which is that another path has delivered the round. Demoting it for too few acknowledgements would rotate every host through
+its relays during an outage, together with its syncs and requests.
+
+**Acknowledgements replace the check of a key.** A relay asked a replica about each connection's key every 30 s. Now a heartbeat that f+1 members call current
+renews the admission. The relay cannot bind a row to the connection's key. It therefore never admits on that ground, and ignores stale rows, which members also acknowledge.
+A revoked host then keeps its access only with fresh rows of an enrolled accomplice, which could read the names for it anyway.
+
+**Wrong guesses.**
+
+- The third path first cycled through the members and skipped the reached ones. A relay decides who is reached, so it could skip exactly the correct members and keep the host
+  between two liars. Members that have failed now come last.
+- It first began when fewer than five members were reached. Two liars that answer datagrams, and two correct members behind a firewall, then leave five reached and three counting.
+- The function that demotes a relay first came with its reply, so a silent relay was never demoted. A test that counted demotions found 62 of 75.
+- Members abstained when they heard under a quarter of the hosts. Relays and two liars can show three correct members a third of the live hosts each. With one region of three dead
+  that is 22%, which kept the region in DNS for two more minutes. The threshold is now a fifth. Some gap is inherent: a threshold t holds while more than 3t of the hosts live.
+
+## Costs that followed the fleet
+
+`BenchmarkLargeFleet` times each step on the event loop at 250,000 hosts, while the deadlines of a third of them pass. These are single runs on a busy 32-core Xeon.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Counting the heard hosts, each tick | 14.6 ms | 2 µs | a count for each 100 ms, in place of a scan of a map |
+| Choosing what to poll, each tick of a failure | 22 ms | 3.6 ms | one array of counts, in place of up to 13 binary searches for each index |
+| Looking for uncertain deadlines, each tick and twice for each status call | 1 ms | 0.1 µs | no scan from 42 s after a start |
+| Listing the silent ones, each tick | 3 to 5 ms | the same | |
+| Adopting deadlines, once after a start | 25 ms | the same | |
+
+Keys were derived by one job of 60 ms at a time, 13 s for this fleet, and after a rotation no new incarnation was tracked until that had ended. New hosts now get eight jobs of 7 ms, and a
+rotation one beside them. Storing the keys would save the remaining 4 s on three cores. It was not built: they are secrets that a rotation must erase, and a starting member counts no silence before it has a key.

@@ -1,0 +1,50 @@
+# CRLs are kept, sent and held as encoded entries
+
+## Problem
+
+The target is 150,000 revocations in two minutes, each on each of 100,000 hosts within 5 s. Every stage had a cost that followed the length of the list, 3.3 MB:
+
+- Each batch with a revocation decoded all records twice and encoded them again.
+- Each replica had one list after another signed, and five signers hashed each.
+- A [patch](current-revocation-list.md) needed the host's exact list as its base. Replicas kept 16 MiB of lists, which is five. They paced long replies at 130 entries a second for 40,000 hosts.
+- Each host decoded every entry of every list with crypto/x509, and an agent needed 919 bytes for each.
+
+## Decision
+
+**Execution** keeps the encoded entries in blocks of up to 64, and encodes again only a block that gains an entry or may have an expired one. The records stay the source, so no rule changes,
+and the golden logs replay. One SHA-256 of the list remains for each batch, since the dates and the length precede the entries. Publications share their blocks, so the signers' history holds seconds and not five lists.
+
+**Signing** waits 150 ns for each byte of the last list, at most a second.
+
+**A patch is a set of removed and added entries since a CRL number.** A replica or a relay compares each list that it has verified with its previous one, and composes those steps on demand.
+Set operations are idempotent, so the patch also fits a list that the server never held. That matters because each replica signs other lists of the 30 a second, and each relay sees other ones again.
+
+**A host** keeps the DER, with one slice for every 32 entries as its index. Only the `client` methods that return a list decode its entries, since programs may read them.
+
+| Option | Why it lost |
+|---|---|
+| One CRL a second, as a rule of state version 4 | It makes all of the above cheap. But a faulty leader could withhold the batch that publishes a committed revocation while its heads stay fresh, which breaks "at most 5 s behind". |
+| Byte patches from the relay's own lists | A host that changes its relay has an unknown base and downloads the whole: 16 GB if 5% of the hosts do. |
+| The relay fetches a patch for each unknown base | Hosts then decide what the replicas compute. |
+| Additions chosen by their revocation time, and only a prefix expires | It needs no history, but one long-lived certificate would keep every later entry listed. |
+| Hashes of ranges, as in set reconciliation | 1,250 random additions a second touch every range. |
+| Delta CRLs of RFC 5280 | Stock TLS servers need the whole signed list, so hosts would have to get that anyway. |
+
+A patch can fail without a lie: after a recovery, or if an entry came and went between two of the server's lists. So the first failure only moves the call to another server, and the second asks for the whole list.
+
+No call decides what a relay fetches. It follows the index in its mirror, so a host that asks for a future list costs the replicas nothing. The index still comes from the host's own sync, so a relay
+can delay a list and cannot hide that. The pacer is gone: the transport already gives each account its turns on the link, and each source a bounded queue.
+
+Stops add nothing to the list, since [a release revokes nothing](instance-release.md). A move does. If all 333,000 instances of a lost region keep their IDs, the list exceeds the 190,000 entries of the
+Workload API until their certificates expire. A holder that is only cut off must lose them, so that limit is documented and stays.
+
+## Results
+
+| | 846c52b0 | Now |
+|---|---|---|
+| Added to an agent's peak resident memory for each of 150,000 entries (`tools/fleet/measure-crl-memory`) | 919 bytes | 124 to 139 bytes |
+
+With the entries encoded it was 153 bytes. Applying a patch with one copy in place of two gave no gain (167 and 169), since the peak follows the live heap. The rest came from keeping the PEM only while it is written.
+
+**Wrong guesses.** I first hid the deadline of a fetch from the routing, so that a late signature would not send the fleet to the replicas. With three withholding relays a list then sometimes took over a
+minute. The routing now remembers a stall across calls, and the special case is deleted.
