@@ -23,6 +23,19 @@ func TestBacklogOfOneNamespaceDoesNotDelayAnother(t *testing.T) {
 	}
 }
 
+func TestBacklogOfRegistrationsDoesNotStarveReleases(t *testing.T) {
+	m := newModel(t)
+	r := m.startAgent("ended=x")
+	m.skipEntries()
+	for index := range 10 * maxConcurrentRequests {
+		r.SetEndpoint(schema.InstanceName{Service: "web.busy", Instance: fmt.Sprint(index)}, &Endpoint{Address: "x"})
+	}
+	r.Release(makeName("ended"))
+	if m.RunFor(3 * modelLatency); !slices.Contains(m.entries, "Release ended") {
+		t.Errorf("the release is not among the first %d entries", len(m.entries))
+	}
+}
+
 func TestInstancesAreCountedFromTheListingUntilTheirRelease(t *testing.T) {
 	m := newModel(t)
 	name := schema.InstanceName{Service: "web.shop", Instance: "a"}

@@ -14,6 +14,9 @@ const (
 	// maxConcurrentRequests bounds the withdrawals in flight, and separately the registrations.
 	maxConcurrentRequests = 256
 	maxConcurrentReleases = 16
+	// A process may also have one release in flight for this many records, even while other requests are queued. A
+	// controller's pending releases count as records, so they cannot grow without bound.
+	recordsPerReservedRelease = 256
 	// requestTimeout doubles with each failure, up to maxRequestTimeout, so that a long backlog cannot outlast every request.
 	requestTimeout    = 30 * time.Second
 	maxRequestTimeout = 10 * time.Minute
@@ -103,12 +106,15 @@ func (r *Reconciler) requestDispatch() { r.dispatchCall.Request(r.Scheduler, r.d
 func (r *Reconciler) dispatchRequests() {
 	r.dispatchLane(&r.withdrawals, maxConcurrentRequests)
 	r.dispatchLane(&r.registrations, maxConcurrentRequests)
+	releaseLimit := min(len(r.records)/recordsPerReservedRelease, maxConcurrentRequests)
+	if r.withdrawals.queue.isEmpty() && r.registrations.queue.isEmpty() { // They share the host's rate limit.
+		releaseLimit = max(releaseLimit, maxConcurrentReleases)
+	}
 	switch {
-	case !r.withdrawals.queue.isEmpty() || !r.registrations.queue.isEmpty(): // They share the host's rate limit.
 	case !r.isOverQuota:
-		r.dispatchLane(&r.releases, maxConcurrentReleases)
+		r.dispatchLane(&r.releases, releaseLimit)
 	case r.Now() >= r.releaseAt:
-		r.dispatchLane(&r.releases, 1)
+		r.dispatchLane(&r.releases, min(releaseLimit, 1))
 	}
 	if !r.awaitingIssue.queue.isEmpty() && !r.isIssueCheckDue {
 		r.isIssueCheckDue = true
