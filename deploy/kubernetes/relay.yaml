@@ -3,7 +3,7 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: septet-relay}
 spec:
-  replicas: 2
+  replicas: 3
   podManagementPolicy: Parallel
   serviceName: septet-relay
   selector: {matchLabels: {app.kubernetes.io/name: septet-relay}}

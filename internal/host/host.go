@@ -43,11 +43,13 @@ type Config struct {
 	Replicas, Relays []string
 	KnownRelays      []peers.Relay
 	// IsRelay makes the host call only replicas.
-	IsRelay    bool
-	HostKey    ed25519.PrivateKey
-	Datacenter string
-	Chain      *verify.Chain
-	Head       *schema.Head
+	IsRelay bool
+	// AvoidsRelays does so too, for a host that is no relay.
+	AvoidsRelays bool
+	HostKey      ed25519.PrivateKey
+	Datacenter   string
+	Chain        *verify.Chain
+	Head         *schema.Head
 	// Validity must be positive.
 	Validity                    time.Duration
 	RevocationInterval          time.Duration
@@ -88,7 +90,7 @@ func New(config Config) (*Host, error) {
 	getHostKey := func() ed25519.PrivateKey { return h.Submitter.GetHostKey() }
 	h.Peers = peers.New(e, peers.Config{
 		Network: config.Network, Trust: store, GetHostKey: getHostKey, Replicas: config.Replicas, Relays: config.Relays, Datacenter: config.Datacenter, Storage: config.Storage,
-		KnownRelays: config.KnownRelays, IsRelay: config.IsRelay,
+		KnownRelays: config.KnownRelays, IsRelay: config.IsRelay || config.AvoidsRelays,
 	})
 	h.Reader = read.New(e, store, h.Peers, config.Validity)
 	h.Submitter = submit.New(e, submit.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, HostKey: config.HostKey, Validity: config.Validity})

@@ -145,6 +145,31 @@ func (c *cluster) installCertManagerCRDs() {
 	c.requireShell("kubectl create -f " + crds + " && kubectl wait --for condition=Established -f " + crds)
 }
 
+// createKubeconfig writes the file NAME.kubeconfig for the service account name in namespace.
+func (c *cluster) createKubeconfig(namespace, name string) {
+	c.requireShell(fmt.Sprintf(`cp admin.kubeconfig %[2]s.kubeconfig
+		kubectl --kubeconfig %[2]s.kubeconfig config set-credentials account --token "$(kubectl -n %[1]s create token %[2]s)"
+		kubectl --kubeconfig %[2]s.kubeconfig config set-context test --user account --namespace %[1]s`, namespace, name))
+}
+
+// startCertManager gives cert-manager no permission to approve a request. That must come from the manifests.
+func (c *cluster) startCertManager() {
+	c.installCertManagerCRDs()
+	c.requireShell(`kubectl create namespace cert-manager
+		kubectl -n cert-manager create serviceaccount cert-manager
+		kubectl create clusterrole cert-manager --verb '*' --resource secrets,events,issuers,clusterissuers,certificates,certificates/status,certificaterequests,certificaterequests/status
+		kubectl create clusterrolebinding cert-manager --clusterrole cert-manager --serviceaccount cert-manager:cert-manager`)
+	c.createKubeconfig("cert-manager", "cert-manager")
+	c.startProcess(filepath.Join(buildDirectory, "certmanager"))
+	c.waitForCommand("test -s webhook.url")
+	for kind, path := range map[string]string{"MutatingWebhookConfiguration": "/mutate", "ValidatingWebhookConfiguration": "/validate"} {
+		c.applyManifest("default", fmt.Sprintf(`{apiVersion: admissionregistration.k8s.io/v1, kind: %s, metadata: {name: cert-manager},
+  webhooks: [{name: webhook.cert-manager.io, admissionReviewVersions: [v1], sideEffects: None, timeoutSeconds: 30, clientConfig: {url: "%s", caBundle: %s},
+    rules: [{apiGroups: [cert-manager.io], apiVersions: [v1], operations: [CREATE, UPDATE], resources: ["*/*"]}]}]}`,
+			kind, harness.ReadFile(c.t, "webhook.url")+path, c.requireShell("base64 -w0 ca.pem")))
+	}
+}
+
 // nodePrograms are those that startNode needs.
 var nodePrograms = []string{"containerd", "coredns", "ctr", "dig", "dpkg", "kube-controller-manager", "kube-proxy", "kube-scheduler", "kubelet", "nft", "nginx", "runc", "/usr/lib/cni/bridge"}
 
@@ -155,8 +180,7 @@ func (c *cluster) startNode() {
 	c.startProcess("kube-controller-manager", "--kubeconfig=admin.kubeconfig", "--leader-elect=false", "--root-ca-file=ca.pem",
 		"--service-account-private-key-file=service-account.key", "--feature-gates="+featureGates, "--node-monitor-grace-period=10m")
 	c.startProcess("kube-scheduler", "--kubeconfig=admin.kubeconfig", "--leader-elect=false")
-	c.installCertManagerCRDs()
-	c.startProcess(filepath.Join(buildDirectory, "certmanager"))
+	c.startCertManager()
 	c.waitForCommand("ctr --timeout 1s --connect-timeout 1s version")
 	c.requireShell("ctr -n k8s.io images import images.tar && ctr -n k8s.io images import " + filepath.Join(buildDirectory, imageArchive))
 	// KubeletInUserNamespace makes the kubelet ignore its failures to set resource limits.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -90,12 +91,13 @@ func TestManual(t *testing.T) {
 	})
 	c.runSubtest("EveryKeyTypeWithTheShortestLifetime", testKeyTypes)
 	c.runSubtest("CertManager", testCertManager)
-	c.runSubtest("OnlyTheControllerHasAGrant", func(c *cluster) {
+	c.runSubtest("OtherPodsAndNodesHaveNoPrivilege", func(c *cluster) {
 		for _, role := range []string{"agent", "relay"} {
 			c.runShell("kubectl -n septet-system exec septet-"+role+"-0 -c septet -- septet cert issue shop.retail --instance a --out /etc/septet/a || true").Expect(0, "is not granted service shop.retail")
 		}
 		c.runShell("kubectl --kubeconfig node2.kubeconfig -n septet-system get secret septet-controller").Expect(1, "Forbidden")
 		c.runShell("kubectl --kubeconfig node2.kubeconfig label node node2 node-restriction.kubernetes.io/septet-trusted-").Expect(1, "Forbidden")
+		testutil.ExpectErrorText(c.t, c.createMirrorPod(newPod(systemNamespace, "mirror", "")), "a mirror pod could join")
 		for account, actions := range map[string][]string{
 			"controller": {"get secret/septet-agent", "list secrets -A", "patch configmap/septet", "list configmaps -A", "create pods", "patch services -A"},
 			"agent":      {"get secret/septet-controller", "list pods"},
@@ -104,6 +106,12 @@ func TestManual(t *testing.T) {
 			for _, action := range actions {
 				c.runShell("kubectl -n septet-system auth can-i --as system:serviceaccount:septet-system:septet-"+account+" "+action).Expect(1, "no")
 			}
+		}
+	})
+	c.runSubtest("ControllerDependsOnNoRelay", func(c *cluster) {
+		_, process := c.findLeader()
+		if connections := c.requireShell(fmt.Sprint("nsenter -n -t ", process, " ss -Htn")); !strings.Contains(connections, ":8701") || strings.Contains(connections, ":7750") {
+			c.t.Errorf("the leader has these connections, expected the replicas and no relay:\n%s", connections)
 		}
 	})
 	c.runSubtest("RevocationReachesPods", func(c *cluster) {

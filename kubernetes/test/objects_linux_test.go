@@ -16,6 +16,7 @@ import (
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/kubernetes"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
@@ -36,13 +37,12 @@ func (c *cluster) grantController(flags string) {
 func (c *cluster) installWithoutPods() {
 	deployBlock, _, _ := strings.Cut(c.getBlock("deploy"), "kubectl -n septet-system rollout status")
 	c.applyManifest("default", "{apiVersion: v1, kind: List, items: [{apiVersion: v1, kind: Node, metadata: {name: node1}}, {apiVersion: v1, kind: Node, metadata: {name: node2}}]}")
-	c.requireShell(c.getBlock("grants") + deployBlock + `cp admin.kubeconfig controller.kubeconfig
-		kubectl --kubeconfig controller.kubeconfig config set-credentials controller --token "$(kubectl -n septet-system create token septet-controller)"
-		kubectl --kubeconfig controller.kubeconfig config set-context test --user controller --namespace septet-system`)
+	c.requireShell(c.getBlock("grants") + deployBlock)
+	c.createKubeconfig(systemNamespace, "septet-controller")
 }
 
 func formatJoinCommand(podName string) string {
-	return fmt.Sprintf(`mkdir -p %[1]s && KUBECONFIG=controller.kubeconfig septet-kubernetes join --config %[1]s/septet.toml --secret septet-controller --name "$cluster" --datacenter "$datacenter"`, podName)
+	return fmt.Sprintf(`mkdir -p %[1]s && KUBECONFIG=septet-controller.kubeconfig septet-kubernetes join --config %[1]s/septet.toml --secret septet-controller --name "$cluster" --datacenter "$datacenter"`, podName)
 }
 
 func getControllerURL(number int) string { return fmt.Sprint("http://127.0.0.1:", 7800+number) }
@@ -51,7 +51,7 @@ func getControllerURL(number int) string { return fmt.Sprint("http://127.0.0.1:"
 func (c *cluster) startController(number int, environment ...string) *devcluster.Process {
 	podName := fmt.Sprint("controller-", number)
 	c.requireShell(formatJoinCommand(podName))
-	process := harness.StartProcess(c.t, c.getPath(podName+".log"), "env", slices.Concat(environment, []string{"KUBECONFIG=" + c.getPath("controller.kubeconfig"),
+	process := harness.StartProcess(c.t, c.getPath(podName+".log"), "env", slices.Concat(environment, []string{"KUBECONFIG=" + c.getPath("septet-controller.kubeconfig"),
 		"septet-kubernetes", "controller", "--config", podName + "/septet.toml", "--pod-name", podName, "--listen", strings.TrimPrefix(getControllerURL(number), "http://")})...)
 	c.waitForCommand("curl -fsS " + getControllerURL(number) + "/readyz")
 	return process
@@ -105,6 +105,19 @@ func (c *cluster) createReadyPod(pod *corev1.Pod, address string) *corev1.Pod {
 	created := c.createPod(pod)
 	harness.Check(c.t, c.patchPodStatus(created, address, corev1.ConditionTrue))
 	return created
+}
+
+// createMirrorPod has node2 create pod, without its service account and its volumes, which a mirror pod cannot have.
+func (c *cluster) createMirrorPod(pod *corev1.Pod) error {
+	node := testutil.Must(c.kubernetes.CoreV1().Nodes().Get(c.t.Context(), "node2", metav1.GetOptions{}))
+	pod.Annotations, pod.Spec = map[string]string{corev1.MirrorPodAnnotationKey: "1"}, corev1.PodSpec{NodeName: node.Name, Containers: pod.Spec.Containers}
+	pod.OwnerReferences = []metav1.OwnerReference{{APIVersion: "v1", Kind: "Node", Name: node.Name, UID: node.UID, Controller: new(true)}}
+	pod.Spec.Containers[0].SecurityContext = &corev1.SecurityContext{
+		RunAsNonRoot: new(true), AllowPrivilegeEscalation: new(false), Capabilities: &corev1.Capabilities{Drop: []corev1.Capability{"ALL"}},
+		SeccompProfile: &corev1.SeccompProfile{Type: corev1.SeccompProfileTypeRuntimeDefault},
+	}
+	_, err := kubernetes.NewForConfigOrDie(c.loadKubeconfig("node2")).CoreV1().Pods(pod.Namespace).Create(c.t.Context(), pod, metav1.CreateOptions{})
+	return err
 }
 
 // formatService returns a Service that opts in, and selects the pods of the account with its name.

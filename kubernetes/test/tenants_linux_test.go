@@ -11,8 +11,6 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/client-go/kubernetes"
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
@@ -107,11 +105,7 @@ func TestOnlyReadyPodsOfTheServiceAreRegistered(t *testing.T) {
 
 	// What a compromised node and a tenant can create precedes the real pods in the controller's watch.
 	mirror := newPod("retail", "mirror", "shop")
-	node := testutil.Must(c.kubernetes.CoreV1().Nodes().Get(t.Context(), "node2", metav1.GetOptions{}))
-	mirror.Annotations, mirror.Spec = map[string]string{corev1.MirrorPodAnnotationKey: "1"}, corev1.PodSpec{NodeName: node.Name, Containers: mirror.Spec.Containers}
-	mirror.OwnerReferences = []metav1.OwnerReference{{APIVersion: "v1", Kind: "Node", Name: node.Name, UID: node.UID, Controller: new(true)}}
-	_, err := kubernetes.NewForConfigOrDie(c.loadKubeconfig("node2")).CoreV1().Pods("retail").Create(t.Context(), mirror, metav1.CreateOptions{})
-	harness.Check(t, err)
+	harness.Check(t, c.createMirrorPod(mirror))
 	harness.Check(t, c.patchPodStatus(mirror, "10.244.0.66", corev1.ConditionTrue))
 	c.applyManifest("retail", `{apiVersion: discovery.k8s.io/v1, kind: EndpointSlice, metadata: {name: forged, labels: {kubernetes.io/service-name: shop}},
   addressType: IPv4, endpoints: [{addresses: [10.244.0.67]}], ports: [{name: https, port: 8443}]}`)
@@ -139,6 +133,20 @@ func TestOnlyReadyPodsOfTheServiceAreRegistered(t *testing.T) {
 	c.waitForAddresses(shopQuery, "10.244.0.1:8443", "10.244.0.3:8443")
 	c.requireShell("kubectl -n retail label service shop septet.internal/register-")
 	c.waitForAddresses(shopQuery)
+}
+
+func TestControllerExitsOnceCertManagerIsInstalled(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	c := startCluster(t, devcluster.Options{})
+	c.installWithoutPods()
+	c.startController(1)
+	c.installCertManagerCRDs()
+	request := c.requestThroughCertManager("default", "shop", "shop.default.ns.septet.internal", "Approved")
+	c.waitForCommand("cat controller-1.log", "restarting, because the APIs have changed")
+	c.startController(1)
+	c.waitForCondition(request, "Ready True Issued")
 }
 
 func TestNamespaceAndPodGetOnlyTheirShares(t *testing.T) {

@@ -75,6 +75,12 @@ func NewWithRelaysOf(config Config, source *Client) (*Client, error) {
 	return newClient(config, settings)
 }
 
+// NewForController is New for a host that acts for many machines, and so calls only replicas, which no relay can delay.
+// Process, unless empty, is that of NewSuccessor.
+func NewForController(config Config, process string) (*Client, error) {
+	return newClient(config, options{process: process, avoidsRelays: true})
+}
+
 // NewForRelay is New for the client of a relay, which calls only replicas.
 func NewForRelay(config Config) (*Client, error) { return newClient(config, options{isRelay: true}) }
 
@@ -88,9 +94,9 @@ func (c *Client) readAfterLoop(read func()) {
 
 // options are the settings that Config lacks.
 type options struct {
-	process string
-	relays  []peers.Relay
-	isRelay bool
+	process               string
+	relays                []peers.Relay
+	isRelay, avoidsRelays bool
 	// storage, unless nil, replaces Config.StateFile.
 	storage statefile.Storage
 }
@@ -114,7 +120,7 @@ func newClient(config Config, options options) (*Client, error) {
 		GenesisHash: config.GenesisHash, Replicas: config.Replicas, Relays: config.Relays, HostKey: config.HostKey, Datacenter: config.Datacenter,
 		Chain: config.Chain, Head: config.Head, Validity: config.Validity, RevocationInterval: config.RevocationInterval,
 		KeepNamesFresh: config.KeepNamesFresh, MirrorNames: config.MirrorNames, Process: options.process, SendHeartbeats: config.SendHeartbeats,
-		KnownRelays: config.KnownRelays, IsRelay: options.isRelay,
+		KnownRelays: config.KnownRelays, IsRelay: options.isRelay, AvoidsRelays: options.avoidsRelays,
 	}
 	if config.StateFile != "" && options.storage == nil {
 		settings.Storage = fileStorage(config.StateFile)

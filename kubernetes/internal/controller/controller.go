@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := c.openStores(ctx, discoveryClient); err != nil {
 		return err
 	}
-	reader, err := blocking.New(config.Septet)
+	reader, err := blocking.NewForController(config.Septet, "")
 	if err != nil {
 		return err
 	}

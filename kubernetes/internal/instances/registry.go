@@ -91,7 +91,7 @@ type Registry struct {
 
 // New starts to adopt the predecessor's registrations. Call Run, which closes the Registry.
 func New(config Config) (*Registry, error) {
-	client, err := blocking.NewSuccessor(config.Client, process)
+	client, err := blocking.NewForController(config.Client, process)
 	if err != nil {
 		return nil, err
 	}

@@ -141,7 +141,7 @@ func (c *Config) writeFiles(token *blocking.Token, encodedKey, encodedHost []byt
 
 // contactCluster leaves a state file with a head that extends the token's, and sets host.Replicas to the present members.
 func (c *Config) contactCluster(ctx context.Context, host *config.Host, key ed25519.PrivateKey, token *blocking.Token, isEnrolled bool) error {
-	client, err := blocking.New(clientconfig.Build(host, key))
+	client, err := blocking.NewForController(clientconfig.Build(host, key), "")
 	if err != nil {
 		return err
 	}

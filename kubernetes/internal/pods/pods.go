@@ -26,8 +26,12 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// workerCount hides the round trip to the client's loop.
-const workerCount = 16
+const (
+	// workerCount hides the round trip to the client's loop.
+	workerCount = 16
+	// maxServicesPerPod bounds the time for which one pod occupies that loop.
+	maxServicesPerPod = 32
+)
 
 // A Controller keeps Registry in step with Pods and Services.
 type Controller struct {
@@ -103,6 +107,7 @@ func (c *Controller) reconcilePod(_ context.Context, key fairqueue.Key) (retryDe
 }
 
 // listInstances puts the instance of the pod's certificate first, so that no endpoint takes its part of the namespace's share.
+// It modifies the slice services.
 func listInstances(pod *objects.Pod, services []*objects.Service, domain string, grant *instances.Grant, reportProblem func(*objects.Service, error)) (desired []instances.Instance) {
 	if !pod.IsActive {
 		return nil
@@ -116,9 +121,14 @@ func listInstances(pod *objects.Pod, services []*objects.Service, domain string,
 			desired = append(desired, instances.Instance{Service: account})
 		}
 	}
-	for _, service := range services {
-		if !service.SelectsPod(pod) || (!pod.IsReady || pod.IsTerminating) && !service.PublishesNotReadyAddresses {
-			continue
+	services = slices.DeleteFunc(services, func(service *objects.Service) bool {
+		return !service.SelectsPod(pod) || (!pod.IsReady || pod.IsTerminating) && !service.PublishesNotReadyAddresses
+	})
+	slices.SortFunc(services, func(a, b *objects.Service) int { return cmp.Compare(a.Name, b.Name) })
+	for index, service := range services {
+		if index == maxServicesPerPod {
+			reportProblem(service, fmt.Errorf("%d Services select pod %s, and only the first %d by name register it", len(services), pod.Name, maxServicesPerPod))
+			break
 		}
 		name, nameErr := buildService(service.Name)
 		endpoint, err := buildEndpoint(pod, service, grant)

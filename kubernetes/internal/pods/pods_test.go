@@ -80,3 +80,23 @@ func TestInstancesOfAPod(t *testing.T) {
 		}
 	}
 }
+
+func TestPodIsRegisteredInABoundedNumberOfServices(t *testing.T) {
+	labels := map[string]string{"app": "shop"}
+	pod := objects.Compact(&corev1.Pod{
+		ObjectMeta: metav1.ObjectMeta{Namespace: "retail", Name: "shop-0", UID: "uid", Labels: labels},
+		Spec:       corev1.PodSpec{NodeName: "node"}, Status: corev1.PodStatus{PodIPs: []corev1.PodIP{{IP: "10.0.0.1"}}},
+	}).(*objects.Pod)
+	var services []*objects.Service
+	for index := 999; index >= 100; index-- {
+		services = append(services, objects.Compact(&corev1.Service{ObjectMeta: metav1.ObjectMeta{Name: fmt.Sprint("s", index)}, Spec: corev1.ServiceSpec{
+			Selector: labels, PublishNotReadyAddresses: true, Ports: []corev1.ServicePort{{Protocol: corev1.ProtocolTCP, TargetPort: intstr.FromInt(80)}},
+		}}).(*objects.Service))
+	}
+	var reported []string
+	grant := instances.NewGrant(schema.Grant{Services: []string{"*"}, Networks: []string{"10.0.0.0/8"}}, time.Time{})
+	desired := listInstances(pod, services, "example.test", grant, func(service *objects.Service, _ error) { reported = append(reported, service.Name) })
+	if len(desired) != maxServicesPerPod || desired[0].Service != "s100.retail" || fmt.Sprint(reported) != "[s132]" {
+		t.Errorf("the pod has %d instances and the Services %v get an event, expected %d from s100 on, and s132", len(desired), reported, maxServicesPerPod)
+	}
+}

@@ -3,6 +3,7 @@ package trust
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -62,16 +63,10 @@ func (w *ConfigMapWriter) reconcileConfigMap(ctx context.Context, key fairqueue.
 	if !w.Source.HasQuorum() { // A successor may have written later values.
 		return configMapInterval, nil
 	}
-	data := map[string]string{}
-	if configMap.RootsDigest != latest.rootsDigest {
-		data[objects.RootsKey] = latest.roots
-	}
-	if length := len(latest.roots) + len(latest.revocationList); length > corev1.MaxSecretSize { // A ConfigMap has the same limit.
-		w.Recorder.Eventf(configMap.NewReference(w.ConfigMaps.Kind), corev1.EventTypeWarning, "RevocationListTooLong",
-			"%s is out of date, since the CRL and the roots have %d bytes; fetch it from the controller over HTTP", objects.RevocationListKey, length)
-		w.Logger.Error("the CRL does not fit in a ConfigMap", "namespace", key.Namespace, "bytes", length)
-	} else if configMap.RevocationListDigest != latest.revocationListDigest {
-		data[objects.RevocationListKey] = latest.revocationList
+	data, err := listChanges(configMap, latest)
+	if err != nil {
+		w.Recorder.Event(configMap.NewReference(w.ConfigMaps.Kind), corev1.EventTypeWarning, "RevocationListTooLong", err.Error())
+		w.Logger.Error("cannot publish the CRL", "namespace", key.Namespace, "error", err)
 	}
 	if len(data) == 0 {
 		return 0, nil
@@ -84,4 +79,19 @@ func (w *ConfigMapWriter) reconcileConfigMap(ctx context.Context, key fairqueue.
 	defer cancel()
 	target := &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Namespace: key.Namespace, Name: key.Name}}
 	return 0, client.IgnoreNotFound(w.Client.Patch(ctx, target, client.RawPatch(types.MergePatchType, patch), fieldOwner))
+}
+
+// listChanges returns the values that configMap lacks. With an error it still returns the roots.
+func listChanges(configMap *objects.ConfigMap, latest *snapshot) (data map[string]string, err error) {
+	data = map[string]string{}
+	if configMap.RootsDigest != latest.rootsDigest {
+		data[objects.RootsKey] = latest.roots
+	}
+	if length := len(latest.roots) + len(latest.revocationList); length > corev1.MaxSecretSize { // A ConfigMap has the same limit.
+		return data, fmt.Errorf("%s is out of date, since the CRL and the roots have %d bytes; fetch it from the controller over HTTP", objects.RevocationListKey, length)
+	}
+	if configMap.RevocationListDigest != latest.revocationListDigest {
+		data[objects.RevocationListKey] = latest.revocationList
+	}
+	return data, nil
 }

@@ -30,6 +30,10 @@ type snapshot struct {
 	rootsDigest, revocationListDigest objects.Digest
 }
 
+func newSnapshot(list *revocation.List, roots, revocationList string) *snapshot {
+	return &snapshot{list, roots, revocationList, objects.ComputeDigest(roots), objects.ComputeDigest(revocationList)}
+}
+
 // A Source follows the CRL, on the leader and on each standby. It is safe for concurrent use.
 type Source struct {
 	Client *blocking.Client
@@ -44,8 +48,7 @@ func (s *Source) Run(ctx context.Context) {
 		if previous := s.latest.Load(); !isCurrent || previous != nil && previous.list == list {
 			return
 		}
-		roots, encoded := string(credentials.EncodeCertificate(list.Bundle.ListCertificates()...)), string(credentials.EncodeRevocationLists(list.ListAll()))
-		s.latest.Store(&snapshot{list, roots, encoded, objects.ComputeDigest(roots), objects.ComputeDigest(encoded)})
+		s.latest.Store(newSnapshot(list, string(credentials.EncodeCertificate(list.Bundle.ListCertificates()...)), string(credentials.EncodeRevocationLists(list.ListAll()))))
 	}, pollInterval)
 }
 

@@ -6,7 +6,7 @@ new_key=(-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2)
 # issue_certificate NAME SUBJECT
 issue_certificate() {
 	openssl req -x509 -CA ca.pem -CAkey ca.key "${new_key[@]}" -subj "$2" -keyout "$1.key" -out "$1.pem" \
-		-addext basicConstraints=CA:FALSE -addext subjectAltName=IP:10.99.0.1,IP:10.96.0.1
+		-addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1,IP:10.99.0.1,IP:10.96.0.1
 	cat >"$1.kubeconfig" <<-END
 		{"apiVersion": "v1", "kind": "Config", "current-context": "test",
 		 "clusters": [{"name": "test", "cluster": {"server": "https://10.99.0.1:6443", "certificate-authority": "$PWD/ca.pem"}}],
