@@ -185,6 +185,9 @@ choice. Entries record what was true when they were written. Current figures are
 - [A host's backlog shares signatures](shared-signatures.md)
 - [A burst in about six seconds](burst-roofline.md)
 - [Ten times the fleet](large-state.md)
+- [Execution is a pipeline of three stages](executor-pipeline.md)
+- [Vector code without assembly](vector-code.md)
+- [A table for each key that a client trusts](client-verification.md)
 - [A replica's renewal inside a burst](renewal-in-a-burst.md)
 - [Keeping the load generator out of its own measurements](storm-generator.md)
 - [A storm that restarts one datacenter](restart-storm.md)

@@ -1,0 +1,33 @@
+# A table for each key that a client trusts
+
+## Problem
+
+A certificate cost a client 400 µs, of which the root's signature took 115 and the encoding of the leaf key 17. One host does not notice that. A load generator, a
+Kubernetes controller and a relay that checks every reply do.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Check the signatures of many certificates together | Rejected: a batch cannot apply the rule of `crypto/ed25519` to a commitment of mixed order, and stock clients apply that rule |
+| Skip the signature, since the receipt has the hash of the signed part | Rejected: a lying replica could return a certificate that no peer accepts |
+| Build the `x509.Certificate` from a template | Rejected: 17 µs, for a second parser |
+| **Multiples of the key, with no doubling** | Built, 9e713096 |
+
+Replicas already checked votes this way, with exactly the standard library's results. The verifier is now safe for concurrent use, and one instance serves all chains of a process, so
+a simulated fleet has one set of tables. A table takes 105 kB and 0.5 ms, so a key gets one at its sixteenth check, and a command builds none. ECDSA keys are encoded without reflection, whose deep calls had also grown each new goroutine's stack.
+
+## Results
+
+160,000 certificates from 1,000 hosts, with seven replicas on the same 32-core AMD EPYC virtual machine. The commits ran alternately. Other tenants disturbed the first round, which took 23 and 25 s.
+
+| | Before | After |
+|---|---|---|
+| One signature, µs | 60 to 62 | 15 |
+| Client, µs for each certificate | 401, 399 | 262, 289 |
+| Storm, s | 7.2, 7.0 | 4.9, 5.3 |
+| Replica, µs for each certificate | 112, 113 | 81, 88 |
+
+I had not expected the last row. The replicas' code hardly changed: probably they share cores with the generator's threads, and get fuller batches from a generator that keeps up.
+
+A longer wait for a shared request signature, up to 1 s in place of 250 ms, changed neither the client's signing (3.2 µs) nor a replica's checks (2 µs).
