@@ -25,7 +25,9 @@ and these are those of 1,000,000:
   burst         every instance renews at once
   revocation    churn, and 1,250 revocations a second, for 2 minutes
   region-loss   churn for 40 s; after 3 s the second site stops, and 2,000 instances a second replace its own
-  cold-restart  everything is killed, and starts again with the clocks two hours ahead
+  cold-restart  everything is killed, and starts again with the clocks two hours ahead; hosts within --boot-time
+  replica-restart, disk-loss
+                churn for 20 s; after 3 s a replica is killed, and starts again with its data or without
   overload      five times the rate of the first issuance for 20 s, from callers that give up after 5 s
 
 The prefix faulty- adds --fault and --relay-fault to one of the first four, after 3 s or at the start of a burst.

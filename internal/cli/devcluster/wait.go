@@ -114,7 +114,7 @@ func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
 		if process := c.Agent(); !process.Running() {
 			return nil, fmt.Errorf("agent: %w", process.describeExit())
 		}
-		if _, err := fetchURL(ctx, c.AgentStatusURL()+"/readyz"); err != nil {
+		if _, err := FetchURL(ctx, c.AgentStatusURL()+"/readyz"); err != nil {
 			return err, nil
 		}
 		resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
@@ -127,7 +127,7 @@ func (c *Cluster) WaitUntilAgentReady(ctx context.Context) error {
 
 // FetchMetric returns the value of a series, which is a metric's name with any labels, from the status listener at baseURL.
 func FetchMetric(ctx context.Context, baseURL, series string) (value float64, _ error) {
-	metrics, err := fetchURL(ctx, baseURL+"/metrics")
+	metrics, err := FetchURL(ctx, baseURL+"/metrics")
 	if err != nil {
 		return 0, err
 	}
@@ -138,8 +138,8 @@ func FetchMetric(ctx context.Context, baseURL, series string) (value float64, _ 
 	return value, nil
 }
 
-// fetchURL returns the body of a response with status 200.
-func fetchURL(ctx context.Context, url string) ([]byte, error) {
+// FetchURL returns the body of a response with status 200.
+func FetchURL(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err

@@ -50,14 +50,6 @@ type clusterWithoutWatch struct{ reconcile.Cluster }
 
 func (clusterWithoutWatch) Watch(*sched.Scope, names.Query, func(names.Answer)) {}
 
-// A shiftedLoop is a Scheduler whose wall clock has passed an outage.
-type shiftedLoop struct {
-	*sched.Loop
-	offset time.Duration
-}
-
-func (l shiftedLoop) WallTime() time.Time { return time.Now().Add(l.offset) }
-
 func (s *shard) deriveHostKey(number int32) ed25519.PrivateKey {
 	mac := hmac.New(sha256.New, s.TokenKey.Seed())
 	mac.Write([]byte(strconv.Itoa(int(number))))
@@ -67,7 +59,7 @@ func (s *shard) deriveHostKey(number int32) ed25519.PrivateKey {
 // newHostConfig gives each host a source address of its own. The admin has a negative number, and no datacenter, so it uses no relay.
 func (s *shard) newHostConfig(key ed25519.PrivateKey, number int32) host.Config {
 	config := host.Config{
-		Scheduler: shiftedLoop{s.loop, s.ClockOffset}, Entropy: rand.Reader, GenesisHash: s.GenesisHash, HostKey: key, Chain: s.chain, Validity: blocking.DefaultValidity,
+		Scheduler: s.scheduler, Entropy: rand.Reader, GenesisHash: s.GenesisHash, HostKey: key, Chain: s.chain, Validity: blocking.DefaultValidity,
 	}
 	source := netip.AddrFrom4([4]byte{127, byte(64 + number>>16), byte(number >> 8), byte(number)})
 	config.Network = blocking.NewNetwork(s.loop, func(ctx context.Context, network, address string) (net.Conn, error) {

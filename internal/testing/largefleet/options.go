@@ -88,6 +88,9 @@ const (
 	burstPhase
 	regionLossPhase
 	overloadPhase
+	// rejoinPhase kills a replica and starts it again, and emptyRejoinPhase deletes its data meanwhile.
+	rejoinPhase
+	emptyRejoinPhase
 )
 
 // A phase is one part of a run. Its rates are per second, in the whole fleet.
@@ -116,13 +119,14 @@ type target struct {
 func definePhases(instanceCount int) map[string]phase {
 	scale := float64(instanceCount) / 1e6
 	churn := phase{Duration: 20 * time.Second, ChurnRate: 1000 * scale, RenewalRate: float64(instanceCount) / (certificateLifetime / 2).Seconds()}
-	revocation, regionLoss := churn, churn
+	revocation, regionLoss, rejoin, emptyRejoin := churn, churn, churn, churn
+	rejoin.Kind, emptyRejoin.Kind = rejoinPhase, emptyRejoinPhase
 	churn.Targets = [2]target{{"H1", 250 * time.Millisecond}, {"H1", 400 * time.Millisecond}}
 	revocation.Duration, revocation.RevocationRate = 2*time.Minute, 1250*scale
 	regionLoss.Kind, regionLoss.Duration, regionLoss.ReplacementRate = regionLossPhase, 40*time.Second, 2000*scale
 	regionLoss.Targets[0] = target{"H6 p99", time.Second}
 	return map[string]phase{
-		"churn": churn, "revocation": revocation, "region-loss": regionLoss,
+		"churn": churn, "revocation": revocation, "region-loss": regionLoss, "replica-restart": rejoin, "disk-loss": emptyRejoin,
 		"steady":       {Duration: 20 * time.Second, RenewalRate: 270, Targets: [2]target{{"H2", 85 * time.Millisecond}, {"H2", 150 * time.Millisecond}}},
 		"burst":        {Kind: burstPhase, Targets: [2]target{1: {"H8", 45 * time.Second}}},
 		"cold-restart": {Kind: restartPhase, Targets: [2]target{{"H9", time.Minute}}},

@@ -2,13 +2,17 @@ package largefleet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/fleet"
 	"github.com/lomafreight/septet/internal/testing/sites"
 )
@@ -16,6 +20,9 @@ import (
 const (
 	// outageDuration is added to every clock before a cold restart.
 	outageDuration = 2 * certificateLifetime
+	// restartedReplica is in the last site, and has no other role.
+	restartedReplica = 7
+	statusInterval   = 200 * time.Millisecond
 	// settleTime lets hosts return to repaired relays before the next phase.
 	settleTime = 3 * time.Second
 )
@@ -68,13 +75,16 @@ func (r *runner) runLoad(ctx context.Context, result *report) error {
 	}
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	var background errgroup.Group
-	background.Go(func() error {
-		if fleet.SleepUntil(loadCtx, start.Add(min(faultDelay, next.Duration))); next.Kind == regionLossPhase {
+	background.Go(func() (err error) {
+		switch fleet.SleepUntil(loadCtx, start.Add(min(faultDelay, next.Duration))); {
+		case next.Kind == regionLossPhase:
 			r.pauseLostDatacenter()
-		} else if next.HasFaults {
-			return r.cluster.InjectFaults(ctx)
+		case next.Kind == rejoinPhase || next.Kind == emptyRejoinPhase:
+			result.rejoinTime, err = r.restartReplica(ctx, next.Kind == emptyRejoinPhase)
+		case next.HasFaults:
+			err = r.cluster.InjectFaults(ctx)
 		}
-		return nil
+		return err
 	})
 	background.Go(func() (err error) {
 		result.usage, err = r.measureUsage(loadCtx, next, start)
@@ -120,6 +130,33 @@ func (r *runner) pauseLostDatacenter() {
 			_ = process.command.Process.Signal(syscall.SIGSTOP) // It fails only if the process has exited.
 		}
 	}
+}
+
+// restartReplica returns the time from the start of a killed replica until it serves, and has caught up with the log of that start.
+func (r *runner) restartReplica(ctx context.Context, losesData bool) (time.Duration, error) {
+	name := devcluster.ReplicaName(restartedReplica)
+	r.cluster.Replica(restartedReplica).Kill()
+	if path := r.cluster.Path(name, "data"); losesData {
+		if err := errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)); err != nil {
+			return 0, err
+		}
+	}
+	start, minSize := time.Now(), r.census.getLatestSize()
+	if _, err := r.cluster.StartReplica(restartedReplica); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		var status protocol.Status
+		// It fails until the replica listens.
+		if text, err := devcluster.FetchURL(ctx, r.cluster.StatusURL(restartedReplica)+"/status.json"); err == nil && json.Unmarshal(text, &status) == nil &&
+			status.Phase == protocol.PhaseServing && status.Size >= minSize {
+			break
+		}
+		fleet.SleepUntil(ctx, time.Now().Add(statusInterval))
+	}
+	return time.Since(start), nil
 }
 
 // simulateOutage kills everything, advances the clocks and starts shards whose hosts do not run yet.

@@ -31,6 +31,8 @@ const (
 	maxErrorLength = 200
 )
 
+var maxRejoinTimes = map[phaseKind]time.Duration{rejoinPhase: 10 * time.Second, emptyRejoinPhase: time.Minute}
+
 // A report is the result of a phase.
 type report struct {
 	*Options
@@ -40,6 +42,8 @@ type report struct {
 	census censusResult
 	// commitCount counts the entries of an overload.
 	commitCount int64
+	// rejoinTime is that of a restarted replica, and at most callTimeout.
+	rejoinTime time.Duration
 
 	requests, quietRequests, stops, revocations, caches *fleet.Report
 	// parts and verdicts are filled by writeText.
@@ -130,8 +134,12 @@ func (r *report) describeRequests() {
 	}
 	if r.phase.Kind == overloadPhase {
 		share := float64(requests.Verified+r.quietRequests.Verified) / float64(max(1, r.commitCount))
-		r.addPart("offered %.0f/s, %.1f%% of %d commits awaited; quiet p99 %.0f max %.0f", r.phase.RenewalRate, 100*share, r.commitCount, r.quietRequests.P99, r.quietRequests.Max)
+		r.addPart("offered %d, %.1f%% of %d commits awaited; quiet p99 %.0f max %.0f", len(r.Requests), 100*share, r.commitCount, r.quietRequests.P99, r.quietRequests.Max)
 		r.addVerdict("H10", share >= minAwaitedShare && r.quietRequests.Failed == 0 && toDuration(r.quietRequests.Max) <= maxQuietLatency)
+	}
+	if limit, found := maxRejoinTimes[r.phase.Kind]; found {
+		r.addPart("serving after %.1f s", r.rejoinTime.Seconds())
+		r.addVerdict("S6 "+r.phase.Name, r.rejoinTime <= limit)
 	}
 	if len(r.Revocations) > 0 {
 		latest := r.Listings.Delays.ComputeQuantile(1)

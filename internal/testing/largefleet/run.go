@@ -67,6 +67,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	for i, next := range phases {
 		if next.Kind == overloadPhase {
 			next.RenewalRate = overloadFactor * r.capacity
+			if pendingCount := int(next.RenewalRate * overloadTimeout.Seconds()); pendingCount > r.InstanceCount {
+				return fmt.Errorf("an overload has %d requests pending, expected at most --instances: raise that, or confine the replicas with --replica-cpus", pendingCount)
+			}
 		}
 		report, err := r.runPhase(ctx, next)
 		if err != nil {

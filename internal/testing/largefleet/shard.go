@@ -62,6 +62,7 @@ type shard struct {
 	shardSetup
 	*checker
 	loop      *sched.Loop
+	scheduler *hostScheduler
 	emulation *sites.Emulation
 	chain     *verify.Chain
 	leafKeys  [][]byte
@@ -143,6 +144,7 @@ func (s *shard) initialize() (err error) {
 	if err != nil {
 		return err
 	}
+	s.scheduler = &hostScheduler{s.loop, s.ClockOffset, map[time.Duration][]func(){}}
 	s.checker, s.result = newChecker(newPlan(s.Size), shared), new(shardResult)
 	for i := range s.History {
 		s.addPhase(&s.History[i])
