@@ -148,6 +148,11 @@ func ParseServiceAddress(address string) (netip.AddrPort, error) {
 	return parsed, nil
 }
 
+// MatchesAddress reports whether the address of an endpoint is selector, which is canonical, or extends a selector that ends with its colon.
+func MatchesAddress(selector, address string) bool {
+	return address != "" && (address == selector || address[:strings.LastIndexByte(address, ':')+1] == selector)
+}
+
 // ValidateMemberAddress reports whether address is host:port, where host is a DNS name or an IP.
 func ValidateMemberAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)

@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: At three or more replicas, over 1% of requests take more than 2 seconds. Check the backlog on the status page.
+      - alert: SeptetCertificatesOverdue
+        expr: count by (job) (septet_replica_fleet_overdue_certificates > 0) >= 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Running processes have not renewed their certificates. `septet fleet` lists them.
 
   - name: septet-replica
     rules:

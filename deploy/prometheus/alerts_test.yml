@@ -121,6 +121,22 @@ tests:
           - {labels: '{alertname="SeptetCeremonyStalled"}', value: 1}
           - {labels: '{alertname="SeptetSlowRequests"}', value: 1}
 
+  - name: three replicas, and not two, report overdue certificates
+    interval: 1m
+    input_series:
+      - {series: 'up{job="septet-replica", instance="r1"}', values: 1x30}
+      - {series: 'septet_replica_fleet_overdue_certificates{job="septet-replica", instance="r1"}', values: 9x30}
+      - {series: 'septet_replica_fleet_overdue_certificates{job="septet-replica", instance="r2"}', values: 9x30}
+      - {series: 'septet_replica_fleet_overdue_certificates{job="septet-replica", instance="r3"}', values: 0x9 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="SeptetCertificatesOverdue", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertname="SeptetCertificatesOverdue", alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="SeptetCertificatesOverdue"}', value: 1}
+
   - name: two liars report slow requests
     interval: 1m
     input_series:

@@ -7,14 +7,14 @@ import (
 )
 
 func newInstanceCommand() *cobra.Command {
-	return newCommandGroup("instance", "Remove, revoke and list the service instances of any host",
+	return newCommandGroup("instance", "Remove, revoke, list and explain the service instances of any host",
 		newInstanceChangeCommand("deregister", "Remove an instance's endpoint until its host registers it again",
 			func(name schema.InstanceName) schema.Operation { return &schema.Deregister{Name: name} }),
 		newInstanceChangeCommand("release", "Remove an instance's endpoint and end its lease, so that any host may take it",
 			func(name schema.InstanceName) schema.Operation { return &schema.Release{Name: name} }),
 		newInstanceChangeCommand("revoke", "Revoke an instance's certificates, remove its endpoint and block its renewal",
 			func(name schema.InstanceName) schema.Operation { return &schema.RevokeInstance{Name: name} }),
-		instanceTable.newCommand())
+		instanceTable.newCommand(), newInstanceExplainCommand())
 }
 
 func newInstanceChangeCommand(verb, summary string, build func(schema.InstanceName) schema.Operation) *cobra.Command {

@@ -116,6 +116,27 @@ func newStateCommand(command *cobra.Command, run func(*cobra.Command, *state.Rea
 
 // readState calls run in a session that authenticates with the first key of signing.
 func readState(command *cobra.Command, signing *signingFlags, run func(*state.Reader) error) error {
+	return runOperatorSession(command, signing, func(ctx context.Context, s *session) error {
+		reader, err := s.openStateReader(ctx)
+		if err != nil {
+			return err
+		}
+		return run(reader)
+	})
+}
+
+// addOperatorBody completes command with a body whose session authenticates as an operator or admin.
+func addOperatorBody(command *cobra.Command, run sessionFunc) *cobra.Command {
+	signing := &signingFlags{role: operatorRole}
+	signing.addKeyFlags(command)
+	addSessionFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return runOperatorSession(command, signing, func(ctx context.Context, s *session) error { return run(ctx, s, arguments) })
+	}
+	return command
+}
+
+func runOperatorSession(command *cobra.Command, signing *signingFlags, run func(context.Context, *session) error) error {
 	host, err := loadHostConfig(command)
 	if err != nil {
 		return err
@@ -129,13 +150,7 @@ func readState(command *cobra.Command, signing *signingFlags, run func(*state.Re
 			return invalidInput(err)
 		}
 	}
-	return runSession(command, host, signing.authorKey, func(ctx context.Context, s *session) error {
-		reader, err := s.openStateReader(ctx)
-		if err != nil {
-			return err
-		}
-		return run(reader)
-	})
+	return runSession(command, host, signing.authorKey, run)
 }
 
 // openStateReader returns a Reader of states that are no older than a fresh lookup. --timeout applies to each chunk.

@@ -56,6 +56,16 @@ func newLogSearchCommand() *cobra.Command {
 	flags.StringVar(&directory, "dir", defaultAuditDirectory, "`directory` of the auditor")
 	flags.StringVar(&query.Instance, "instance", "", "only this instance `ID`, which may end with *")
 	flags.StringVar(&query.Host, "host", "", "only the host with this `name`, which may end with *")
+	flags.Func("address", "only the certificates and registrations with this `IP` or IP:PORT", func(text string) (err error) {
+		query.Address, err = config.NormalizeAddressSelector(text)
+		return err
+	})
+	flags.Func("serial", "only the certificate with this serial `number`, in decimal or as OpenSSL prints it", func(text string) (err error) {
+		if query.Serial, err = config.ParseIndex(text); err == nil && query.Serial < 1 {
+			err = errors.New("expected a number above zero")
+		}
+		return err
+	})
 	flags.Func("since", "only entries from this `time` on: RFC 3339, a date, or an age such as 7d", makeTimeParser(&query.Since))
 	flags.Func("until", "only entries before this `time`", makeTimeParser(&query.Until))
 	flags.BoolVar(&query.AllOperations, "all", false, "also list registrations, revocations, grants, tokens, membership changes and all other requests")

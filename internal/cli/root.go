@@ -79,7 +79,7 @@ func newRootCommand() *cobra.Command {
 	root.SetUsageTemplate(root.UsageTemplate() + "\n" + exitCodeHelp)
 	addCommandSection(root, "Run:", newDevCommand(), newReplicaCommand(), newAgentCommand(), newRelayCommand(), newRunCommand())
 	addCommandSection(root, "Certificates and names:", newCertCommand(), newNameCommand(), newCRLCommand())
-	addCommandSection(root, "Inspect:", newStatusCommand(), newDoctorCommand(), newLogCommand(), newAuditCommand(), newEvidenceCommand())
+	addCommandSection(root, "Inspect:", newStatusCommand(), newFleetCommand(), newDoctorCommand(), newLogCommand(), newAuditCommand(), newEvidenceCommand())
 	addCommandSection(root, "Hosts and grants:", newGroupCommand(), newTokenCommand(), newHostCommand(), newInstanceCommand(),
 		newOperatorCommand(), newApplyCommand())
 	addCommandSection(root, "Administer the cluster:", newKeyCommand(), newGenesisCommand(), newConfigCommand(), newMemberCommand(),

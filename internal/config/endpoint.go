@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -32,3 +33,11 @@ func (s *Service) validateEndpointOptions(file *document, key string) {
 
 // GetLabels returns Tags and Metadata.
 func (s *Service) GetLabels() schema.Labels { return schema.Labels{Tags: s.Tags, Metadata: s.Metadata} }
+
+// NormalizeAddressSelector returns the argument of schema.MatchesAddress for an IP address with or without a port.
+func NormalizeAddressSelector(text string) (string, error) {
+	if ip, err := netip.ParseAddr(strings.Trim(strings.TrimSpace(text), "[]")); err == nil {
+		return strings.TrimSuffix(netip.AddrPortFrom(ip.Unmap(), 1).String(), "1"), nil
+	}
+	return NormalizeServiceAddress(text)
+}

@@ -38,6 +38,11 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 		add(name+"_total", help, prometheus.CounterValue, float64(value), nil)
 	}
 
+	if r.Recorder != nil {
+		collectFleetMetrics(r.BuildFleetReport(), func(name, help string, value float64, labels prometheus.Labels) {
+			add(name, help, prometheus.GaugeValue, value, labels)
+		})
+	}
 	gauge("ready", "Whether the replica admits service requests and has no impairment.", toFloat(r.IsReady()))
 	for _, name := range health.All.ListNames() {
 		add("impaired", "Whether the replica has this impairment.", prometheus.GaugeValue, toFloat(slices.Contains(r.Impairments.ListNames(), name)), prometheus.Labels{"impairment": name})

@@ -140,13 +140,17 @@ func (t *transaction) loadGrant(groupName string) *parsedGrant {
 		return grant
 	}
 	record, _ := loadGroup(t.records, groupName)
+	t.cache.grants[groupName] = parseGrant(groupName, record)
+	return t.cache.grants[groupName]
+}
+
+func parseGrant(groupName string, record *group) *parsedGrant {
 	grant := &parsedGrant{group: record, name: groupName}
 	for _, network := range record.Networks {
 		if prefix, err := netip.ParsePrefix(network); err == nil {
 			grant.prefixes = append(grant.prefixes, prefix)
 		}
 	}
-	t.cache.grants[groupName] = grant
 	return grant
 }
 
@@ -167,6 +171,14 @@ func (g *parsedGrant) checkService(service string) *schema.Refusal {
 	default:
 		return nil
 	}
+}
+
+// checkInstanceCount refuses a further lease of record.
+func (g *parsedGrant) checkInstanceCount(record *host) *schema.Refusal {
+	if record.InstanceCount >= g.MaxInstances {
+		return schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", record.Name, record.InstanceCount, record.Group, g.MaxInstances)
+	}
+	return nil
 }
 
 // checkAddress accepts the empty address, which registers nothing.

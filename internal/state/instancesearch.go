@@ -6,18 +6,19 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// ListInstanceNames returns, in no order, the leased instances whose service or host has the given name.
-// It reads every instance record, so it must not run on the event loop.
-func (v *View) ListInstanceNames(serviceOrHost string) (names []schema.InstanceName) {
-	substring := []byte(serviceOrHost)
-	for _, value := range v.records.Subtree(kindInstance.prefix()).All() {
+// ListInstanceNames returns, in no order, the leased instances whose service, host or address is text. An address may lack its
+// port, and then ends with the colon. It reads every instance record, so it must not run on the event loop.
+func (v *View) ListInstanceNames(text string) (names []schema.InstanceName) {
+	substring := []byte(text)
+	v.records.Subtree(kindInstance.prefix()).VisitValues(func(value []byte) {
 		if !bytes.Contains(value, substring) { // far cheaper than decoding
-			continue
+			return
 		}
-		if record := decodeRecord[instance](value); record.Host == serviceOrHost || record.Host != "" && record.Name.Service == serviceOrHost {
+		record := decodeRecord[instance](value)
+		if record.Host != "" && (record.Host == text || record.Name.Service == text || schema.MatchesAddress(text, record.Address)) {
 			names = append(names, record.Name)
 		}
-	}
+	})
 	return names
 }
 

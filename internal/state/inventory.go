@@ -35,19 +35,23 @@ func (r *Reader) ListHosts() (hosts []HostListing, err error) {
 		return nil, err
 	}
 	err = scanRecords(r, kindHost.prefix(), func(_ schema.Hash, record *host, age time.Duration) {
-		listing := HostListing{
-			Name: record.Name, Group: record.Group, Datacenter: record.Datacenter, Key: record.Key, Token: record.Token,
-			InstanceCount: record.InstanceCount, ProcessCount: record.LiveCount, IsDown: record.isDown(),
-			IsGroupDeleted: groups.findLive(record.Group, record.GroupGeneration) == nil,
-		}
-		if record.Deadline != 0 {
-			listing.Absence = new(age - record.LastRequestAge)
-		}
 		if !record.Revoked {
-			hosts = append(hosts, listing)
+			hosts = append(hosts, record.makeListing(groups, age))
 		}
 	})
 	return hosts, err
+}
+
+func (h *host) makeListing(groups groupRecords, age time.Duration) HostListing {
+	listing := HostListing{
+		Name: h.Name, Group: h.Group, Datacenter: h.Datacenter, Key: h.Key, Token: h.Token,
+		InstanceCount: h.InstanceCount, ProcessCount: h.LiveCount, IsDown: h.isDown(),
+		IsGroupDeleted: groups.findLive(h.Group, h.GroupGeneration) == nil,
+	}
+	if h.Deadline != 0 {
+		listing.Absence = new(age - h.LastRequestAge)
+	}
+	return listing
 }
 
 // An InstanceListing describes a lease.
@@ -71,22 +75,26 @@ var statusNames = [statusCount]string{statusUp: "up", statusHostDown: "host-down
 // ListInstances returns the instances that hosts hold.
 func (r *Reader) ListInstances() (instances []InstanceListing, err error) {
 	err = scanRecords(r, kindInstance.prefix(), func(_ schema.Hash, record *instance, age time.Duration) {
-		listing := InstanceListing{
-			InstanceName: record.Name, Host: record.Host, Address: record.Address, RemainingLease: max(0, record.LeaseEnd-age), IsRevoked: record.Revoked,
-		}
-		if record.Address != "" {
-			listing.Aliases, listing.Status = record.Options.Get().Aliases, statusNames[record.getStatus()]
-		}
-		for _, certificate := range record.Certificates {
-			if record.belongsToLease(certificate) {
-				listing.CertificateIndex, listing.CertificateExpiry = certificate.Index, certificate.NotAfter.Time().UTC()
-			}
-		}
 		if record.Host != "" {
-			instances = append(instances, listing)
+			instances = append(instances, record.makeListing(age))
 		}
 	})
 	return instances, err
+}
+
+func (i *instance) makeListing(age time.Duration) InstanceListing {
+	listing := InstanceListing{
+		InstanceName: i.Name, Host: i.Host, Address: i.Address, RemainingLease: max(0, i.LeaseEnd-age), IsRevoked: i.Revoked,
+	}
+	if i.Address != "" {
+		listing.Aliases, listing.Status = i.Options.Get().Aliases, statusNames[i.getStatus()]
+	}
+	for _, certificate := range i.Certificates {
+		if i.belongsToLease(certificate) {
+			listing.CertificateIndex, listing.CertificateExpiry = certificate.Index, certificate.NotAfter.Time().UTC()
+		}
+	}
+	return listing
 }
 
 // A NameListing describes a service or an alias that has an endpoint.

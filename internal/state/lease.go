@@ -85,8 +85,8 @@ func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 	}
 	refusal := cmp.Or(checkNoApprovals(r.VerifiedRequest), grant.checkName(host, target.Name), t.checkNameLength(target.Name), grant.checkAddress(r.address), grant.checkAliases(r.options),
 		t.checkInstance(r.VerifiedRequest, target, host, r.isMove() || t.changesEndpoint(r)), host.checkSenderLimit(target, r.options, r.standbys))
-	if refusal == nil && target.Host == "" && host.InstanceCount >= grant.MaxInstances {
-		refusal = schema.Refuse(schema.Conflict, "host %s holds %d instances, and group %s allows %d", host.Name, host.InstanceCount, host.Group, grant.MaxInstances)
+	if refusal == nil && target.Host == "" {
+		refusal = grant.checkInstanceCount(host)
 	}
 	issue, isIssue := r.Operation.(*schema.Issue)
 	if isIssue {

@@ -91,6 +91,11 @@ func (v *View) FindHost(key schema.PublicKey) (name string, found bool) {
 // GetKeyOwner returns the name of the host, operator or member that has or had key, or "".
 func (v *View) GetKeyOwner(key schema.PublicKey) string { return loadPrincipal(v.records, key).Name }
 
+// IsMemberKey reports whether key is the identity key of a member.
+func (v *View) IsMemberKey(key schema.PublicKey) bool {
+	return loadPrincipal(v.records, key).Role == roleMember
+}
+
 // An InstanceStatus describes an instance that a host holds.
 type InstanceStatus struct {
 	Host string

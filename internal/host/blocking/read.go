@@ -75,3 +75,10 @@ func (c *Client) IsHostKeyDenied(ctx context.Context) bool {
 	})
 	return isDenied
 }
+
+// GetFleetReport is Reader.GetFleetReport.
+func (c *Client) GetFleetReport(ctx context.Context, member string, call *protocol.GetFleetReport) ([]byte, error) {
+	return Await(ctx, c, func(scope *sched.Scope, done func([]byte, error)) {
+		c.core.Reader.GetFleetReport(scope, member, call, done)
+	})
+}

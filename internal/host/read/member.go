@@ -111,3 +111,15 @@ func UseMember[T any](r *Reader, scope *sched.Scope, name string, use func(*peer
 		r.peers.ConnectToMember(scope, member, env.Then(finish, func(connection *peers.Connection) { use(connection, finish) }))
 	}))
 }
+
+// GetFleetReport returns the unverified JSON with which the named member answers call.
+func (r *Reader) GetFleetReport(scope *sched.Scope, name string, call *protocol.GetFleetReport, done func([]byte, error)) {
+	r.EnsureChain(scope, env.ThenRun(done, func() {
+		member := r.trust.GetChain().Latest().ByName(name)
+		if member == nil {
+			done(nil, invalid.Errorf("epoch %d has no member named %q", r.trust.GetChain().Epoch(), name))
+			return
+		}
+		peers.CallMember(r.peers, scope, member, call, env.Then(done, func(reply *protocol.StatusReply) { done(reply.JSON, nil) }))
+	}))
+}

@@ -20,7 +20,10 @@ import (
 type Query struct {
 	// Each is a name or a prefix followed by "*". Service may be an alias with its prefix.
 	Service, Instance, Host string
-	Since, Until            time.Time
+	// Address, unless empty, is a selector of schema.MatchesAddress. Serial, unless 0, is the index of a certificate.
+	Address      string
+	Serial       int64
+	Since, Until time.Time
 	// AllOperations also selects the records that are not certificates.
 	AllOperations bool
 	// Operation is a lowercase name or a prefix followed by "*". It implies AllOperations.
@@ -63,6 +66,9 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 		}
 	}
 	for _, number := range slices.Backward(numbers) {
+		if query.Serial != 0 && number != query.Serial/segmentLength && number != numbers[len(numbers)-1] { // The last has the size.
+			continue
+		}
 		if err := errors.Join(query.searchSegment(directory, number, result), ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -95,7 +101,7 @@ func findSkippedEnd(ctx context.Context, directory string, since time.Time, resu
 }
 
 func (q *Query) needsRecordsWithoutService() bool {
-	return q.Service == "" && q.Host == "" && q.Instance == "" && (q.AllOperations || q.Operation != "") && q.Operation != operationGap && q.Operation != operationTimeShift
+	return q.Service == "" && q.Host == "" && q.Instance == "" && q.Address == "" && (q.AllOperations || q.Operation != "") && q.Operation != operationGap && q.Operation != operationTimeShift
 }
 
 // findPartialEnd returns the index up to which the first release has written the segments with numbers, or 0. It left the
@@ -134,7 +140,7 @@ func (q *Query) searchSegment(directory string, number int64, result *SearchResu
 	defer file.Close()
 	first, end := q.selectBuckets()
 	matches := make([][]Record, end-first)
-	substring := []byte(strings.TrimSuffix(cmp.Or(q.Host, q.Instance, q.Service), "*"))
+	substring := []byte(strings.TrimSuffix(cmp.Or(q.Address, q.Host, q.Instance, q.Service), "*"))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range matches {
@@ -172,7 +178,7 @@ func (q *Query) selectBuckets() (first, end int) {
 func (q *Query) matches(record *Record) bool {
 	return (q.Service == "" || record.isCoveredBy(q.Service)) &&
 		matchesFilter(q.Instance, record.Instance) && matchesFilter(q.Host, record.Host) &&
-		q.matchesOperation(record.Operation) &&
+		(q.Address == "" || schema.MatchesAddress(q.Address, record.Address)) && (q.Serial == 0 || q.Serial == record.Index) && q.matchesOperation(record.Operation) &&
 		!record.Time.Before(q.Since) && (q.Until.IsZero() || record.Time.Before(q.Until))
 }
 
@@ -196,5 +202,5 @@ func (q *Query) matchesOperation(operation string) bool {
 	if q.Operation != "" {
 		return schema.MatchesService([]string{q.Operation}, strings.ToLower(operation))
 	}
-	return q.AllOperations || operation == OperationIssue
+	return q.AllOperations || q.Address != "" || operation == OperationIssue
 }

@@ -29,6 +29,7 @@ func TestSearchEqualsAScan(t *testing.T) {
 			record := Record{
 				Index: size, Time: time.UnixMilli(size).UTC(), Operation: []string{OperationIssue, "Register"}[random.IntN(2)],
 				Service: fmt.Sprint("s", random.IntN(20)), Instance: fmt.Sprint("i", random.IntN(3)), Host: fmt.Sprint("h", random.IntN(20)),
+				Address: fmt.Sprintf("10.0.0.%d:%d", random.IntN(20), 80+random.IntN(2)),
 			}
 			testutil.RequireNoError(t, writer.add(&record))
 			records, size = append(records, record), size+1
@@ -44,6 +45,7 @@ func TestSearchEqualsAScan(t *testing.T) {
 	for _, query := range []Query{
 		{Service: "s1"}, {Service: "s1*", AllOperations: true}, {Host: "h3"}, {Host: "h3", Service: "s4"}, {Instance: "i2"}, {Service: "absent"},
 		{Since: time.UnixMilli(1e6), Until: time.UnixMilli(3e6)}, {Host: "h1*"}, {Host: "h1*", Service: "s4"}, {Instance: "i*"},
+		{Address: "10.0.0.1:"}, {Address: "10.0.0.1:80"}, {Serial: records[len(records)/2].Index, AllOperations: true},
 	} {
 		expected := slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return !query.matches(&record) })
 		if (len(expected) == 0) != (query.Service == "absent") {

@@ -37,7 +37,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
 	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{}, 35: &GetRevocationList{},
 	40: &RelayedSubmit{},
-	60: &GetGrant{},
+	60: &GetGrant{}, 61: &GetFleetReport{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{}, 138: &RunReply{},

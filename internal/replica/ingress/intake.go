@@ -58,6 +58,8 @@ type Config struct {
 	}
 	// GetRoundTrip returns the time within which a quorum answers, or zero.
 	GetRoundTrip func() time.Duration
+	// OnRefused gets each refusal of a validly signed request of a known key, unless that is a member's.
+	OnRefused func(signer string, operation schema.Operation, refusal *schema.Refusal)
 	// CheckQuorum returns a refusal unless control requests can be ordered.
 	CheckQuorum func() *schema.Refusal
 	// CheckServing returns a refusal unless service requests are admitted.
@@ -335,7 +337,7 @@ func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
 	switch reply := reply.(type) {
 	case *protocol.Refused:
 		i.counters.RefusedCount++
-		i.logUnauthorized(&s.Verified, &reply.Refusal)
+		i.reportRefusal(&s.Verified, &reply.Refusal)
 	case *protocol.Committed:
 		i.counters.CommittedCount++
 		i.counters.Durations.Observe(i.Scheduler.Now() - s.arrivedAt)

@@ -30,12 +30,19 @@ func (l *refusalLog) admitLine(now time.Duration, signer schema.PublicKey) bool 
 	return true
 }
 
-// logUnauthorized reports a validly signed request of a known key that exceeds its authority.
-func (i *Intake) logUnauthorized(request *state.VerifiedRequest, refusal *schema.Refusal) {
-	if refusal.Code != schema.Unauthorized || request.Request == nil || request.Refusal != nil {
+// reportRefusal is for a validly signed request of a known key. It logs one that exceeds its authority.
+func (i *Intake) reportRefusal(request *state.VerifiedRequest, refusal *schema.Refusal) {
+	if request.Request == nil || request.Refusal != nil {
 		return
 	}
-	if signer := i.Executor.GetView().GetKeyOwner(request.Author); signer != "" && i.refusalLog.admitLine(i.Scheduler.Now(), request.Author) {
+	signer := i.Executor.GetView().GetKeyOwner(request.Author)
+	if signer == "" {
+		return
+	}
+	if !i.Executor.GetView().IsMemberKey(request.Author) { // Members race each other to submit the same steps.
+		i.OnRefused(signer, request.Operation, refusal)
+	}
+	if refusal.Code == schema.Unauthorized && i.refusalLog.admitLine(i.Scheduler.Now(), request.Author) {
 		i.Logger.Warn("refused an unauthorized request", "signer", signer, "operation", fmt.Sprintf("%T", request.Operation), "reason", refusal.Reason)
 	}
 }

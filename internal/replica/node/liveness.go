@@ -62,6 +62,7 @@ func (s *Session) recordColumn(call *protocol.HeartbeatColumn, reply func(protoc
 	if refusal := s.checkEnrolled(); refusal != nil {
 		return refusal
 	}
+	s.recordRelayLoad(len(call.Rows), 0)
 	reply(&protocol.HeartbeatReply{Acks: s.node.liveness.RecordRows(call.Rows)})
 	return nil
 }

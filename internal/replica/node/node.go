@@ -20,6 +20,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/fleetview"
 	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/liveness"
@@ -120,6 +121,9 @@ type Node struct {
 	headUpdates, helloReplies peers.Throttle
 	// logReads counts the clients' calls that are reading the log off the loop.
 	logReads fairshare.Budget[admission.Account]
+	// fleetReportCount counts the reports of fleet that are being built.
+	fleet            fleetview.Recorder
+	fleetReportCount int
 
 	readConfirmations readConfirmations
 }

@@ -43,6 +43,8 @@ type Session struct {
 	names   *names.Session
 	// columnRows is nil before the first HeartbeatColumn.
 	columnRows *rate.Limiter
+	// relayHost is empty until a granted relay forwards something.
+	relayHost string
 }
 
 // NewSession returns the Session of a client that has proved key, which is zero if it is anonymous.
@@ -87,6 +89,7 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	case *protocol.Hedge:
 		return s.client.Hedge(id, call.Request, reply)
 	case *protocol.RelayedSubmit:
+		s.recordRelayLoad(0, 1)
 		return s.client.SubmitRelayed(id, call, reply)
 	case *protocol.Cancel:
 		s.client.Cancel(id)
@@ -124,6 +127,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.getCheckpoint(reply)
 	case *protocol.GetStateChunk:
 		return s.serveRead(reply, func() *schema.Refusal { return s.getStateChunk(call, reply) })
+	case *protocol.GetFleetReport:
+		return s.getFleetReport(call, reply)
 	case *protocol.GetGrant:
 		return s.getGrant(call, reply)
 	case *protocol.GetKeyAccounts:

@@ -28,6 +28,7 @@ type overview struct {
 	Notices       []label
 	Members       []memberRow
 	Charts        []chart
+	Fleet         *fleet
 }
 
 // A memberRow is what this replica knows about one member. Empty text stands for an unknown value.
@@ -49,7 +50,8 @@ func buildOverview(snapshot *Snapshot, samples []sample, autoRefresh bool) *over
 		o.Members = append(o.Members, o.buildMemberRow(member))
 	}
 	o.Headline, o.Explanation = o.summarize()
-	o.Notices = o.listNotices()
+	o.Fleet = buildFleet(snapshot)
+	o.Notices = append(o.listNotices(), o.Fleet.listNotices()...)
 	return o
 }
 

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/fleetview"
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/verify"
@@ -43,7 +44,8 @@ type Snapshot struct {
 	Stats node.Stats
 	Chain *verify.Chain
 	// View is the state at the committed head.
-	View *state.View
+	View     *state.View
+	Recorder *fleetview.Recorder
 }
 
 // A Log is the part of a logstore.Store that the page reads.
@@ -51,7 +53,7 @@ type Log interface {
 	ReadEntries(start, end int64, maxBytes int) ([][]byte, error)
 }
 
-// A Page is an http.Handler for the overview, the search and their assets.
+// A Page is an http.Handler for the overview, the fleet, the search and their assets.
 type Page struct {
 	log         Log
 	getSnapshot func(context.Context) (*Snapshot, error)
@@ -70,6 +72,7 @@ func New(log Log, getSnapshot func(context.Context) (*Snapshot, error)) *Page {
 		offset, _ := strconv.ParseUint(request.URL.Query().Get("offset"), 10, 32) // only the page's own link sets it
 		return runSearch(snapshot, p.log, request.URL.Query().Get("q"), uint32(offset))
 	})
+	p.addView("GET /fleet", "fleet.html", func(snapshot *Snapshot, _ *http.Request) any { return buildFleet(snapshot) })
 	for _, name := range []string{"style.css", "icon.svg"} {
 		p.routes.HandleFunc("GET /"+name, func(response http.ResponseWriter, request *http.Request) {
 			http.ServeFileFS(response, request, assets, "assets/"+name)

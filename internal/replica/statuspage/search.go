@@ -30,6 +30,8 @@ type search struct {
 	*Snapshot
 	Query  string
 	Errors []string
+	// IsAddress is set if the query is an IP address.
+	IsAddress bool
 	// Entry is set if the query is an index.
 	Entry *entryView
 	// Instances is the page that starts at Offset, of InstanceCount matches.
@@ -51,7 +53,7 @@ type instanceRow struct {
 // indexPattern matches a query for an index or a serial number, but no name such as "db".
 var indexPattern = regexp.MustCompile(`(?i)^(#?-?[0-9][0-9,]*|(serial=|0x)[0-9a-f]+|[0-9a-f]{2}(:[0-9a-f]{2})+)$`)
 
-// runSearch finds an index or a name. An empty query lists the latest entries.
+// runSearch finds an index, an address or a name. An empty query lists the latest entries.
 func runSearch(snapshot *Snapshot, log Log, query string, offset uint32) *search {
 	s := &search{Snapshot: snapshot, Offset: int64(offset)}
 	if len(query) > maxQueryLength {
@@ -59,6 +61,12 @@ func runSearch(snapshot *Snapshot, log Log, query string, offset uint32) *search
 		return s
 	}
 	s.Query = strings.TrimSpace(query)
+	if selector, err := config.NormalizeAddressSelector(s.Query); err == nil {
+		if s.findInstances(schema.InstanceName{Service: selector}); !indexPattern.MatchString(s.Query) { // Eight bytes of a serial number are an IPv6 address too.
+			s.IsAddress = true
+			return s
+		}
+	}
 	if indexPattern.MatchString(s.Query) {
 		// A service name may consist of digits too.
 		s.findInstances(schema.InstanceName{Service: s.Query})
@@ -73,7 +81,7 @@ func runSearch(snapshot *Snapshot, log Log, query string, offset uint32) *search
 	name := parseName(snapshot.Chain.Genesis().Domain, s.Query)
 	if s.Query != "" {
 		if err := (names.Query{Service: strings.TrimPrefix(name.Service, schema.AliasPrefix), Instance: name.Instance}).Validate(); err != nil {
-			s.addError("%v. Enter a log index, or a name such as billing, billing/b1 or b1.billing.svc.", err)
+			s.addError("%v. Enter a log index, a serial number, an IP address, or a name such as billing, billing/b1 or b1.billing.svc.", err)
 			return s
 		}
 		s.findInstances(name)
@@ -115,7 +123,7 @@ func (s *search) findEntry(log Log, index int64) {
 	}
 }
 
-// findInstances lists one instance, or a page of those of a service, an alias, a member or a host.
+// findInstances lists one instance, or a page of those of a service, an alias, a member, a host or an address.
 func (s *search) findInstances(name schema.InstanceName) {
 	matches := []schema.InstanceName{name}
 	if name.Instance == "" {

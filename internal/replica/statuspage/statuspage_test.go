@@ -27,7 +27,7 @@ func (l *repeatingLog) ReadEntries(start, end int64, _ int) (entries [][]byte, _
 }
 
 func takeSnapshot(replica *node.Node) *Snapshot {
-	return &Snapshot{Status: replica.Status(), Stats: replica.Stats(), Chain: replica.Chain(), View: replica.CommittedView()}
+	return &Snapshot{Status: replica.Status(), Stats: replica.Stats(), Chain: replica.Chain(), View: replica.CommittedView(), Recorder: replica.FleetRecorder()}
 }
 
 func renderPath(log Log, snapshot *Snapshot, err error, path string) *httptest.ResponseRecorder {
@@ -39,7 +39,7 @@ func renderPath(log Log, snapshot *Snapshot, err error, path string) *httptest.R
 func TestPagesRenderBeforeTheFirstQuorum(t *testing.T) {
 	replica := sim.New(sim.Options{Seed: 1}).Replicas[0]
 	replica.Start()
-	for path, expected := range map[string]string{"/": "No quorum", "/search": "Results may be stale", "/search?q=0": "Genesis"} {
+	for path, expected := range map[string]string{"/": "No quorum", "/fleet": "No relay is registered", "/search": "Results may be stale", "/search?q=0": "Genesis"} {
 		if response := renderPath(replica.Node.Log(), takeSnapshot(replica.Node), nil, path); !strings.Contains(response.Body.String(), expected) {
 			t.Errorf("%s lacks %q:\n%s", path, expected, response.Body)
 		}
