@@ -67,3 +67,7 @@ They cost one timeout and one window of nonces, so the quota needed no change.
 
 f3fc62d6 shares the products of a nonce point's check with its addition, and recognizes a small order by the y coordinate: 16 → 11 field multiplications for each point. That is about 0.7 µs for each certificate and
 replica by the count, and below the noise of a storm.
+
+In a burst from many hosts, each has few requests and so asks for the interactive lane. That lane then ran at its quota, and FROST3 took 24 of a replica's 120 µs for each certificate, to sign a random third of them
+one round trip sooner. Targets that overflow now count against the quota too, so a sustained overload closes the lane, and it reopens within half a second. With 5,000 hosts on a busy machine, where the rate was only just
+above the quota, FROST3 fell to about 15 µs (one profile each).

@@ -53,14 +53,23 @@ func newCoordinator(issuer *Issuer) *coordinator {
 func (i *Issuer) Sign(targets []Target, lane Lane, timeout time.Duration, done func(Target, schema.Signature, error)) {
 	c := i.coordinator
 	call := &call{lane: c.selectLane(lane, len(targets)), done: done}
+	newCount := 0
 	for _, target := range targets {
 		if signature, found := c.cache.get(target); found {
 			i.stats.CacheHits++
 			done(target, signature, nil)
-		} else if err := c.addWaiter(target, call); err != nil {
+			continue
+		}
+		if c.tasks[target] == nil {
+			newCount++
+		}
+		if err := c.addWaiter(target, call); err != nil {
 			i.stats.Failures++
 			done(target, schema.Signature{}, err)
 		}
+	}
+	if call.lane.laneID != lane {
+		c.chargeOverflow(newCount)
 	}
 	if call.pendingCount > 0 {
 		i.config.Scheduler.After(timeout, func() { c.expireCall(call) })

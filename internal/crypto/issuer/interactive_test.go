@@ -95,9 +95,9 @@ func TestInteractiveTargetsOvertakeEveryBacklog(t *testing.T) {
 	}
 }
 
-func TestInteractiveOverflowMovesToTheBulkLane(t *testing.T) {
+func TestInteractiveLaneServesItsQuotaAndClosesDuringAnOverload(t *testing.T) {
 	t.Parallel()
-	const duration, interval, callSize = 1500 * time.Millisecond, 10 * time.Millisecond, 24
+	const interval = 10 * time.Millisecond
 	c, interactiveCount := newTestCluster(t, 0), 0
 	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
 		if request, isRequest := message.(*SignRequest); isRequest && request.Lane == InteractiveLane {
@@ -108,15 +108,26 @@ func TestInteractiveOverflowMovesToTheBulkLane(t *testing.T) {
 	c.nodes[1].SetPeerConnected(6, false)
 	c.nodes[1].SetPeerConnected(7, false)
 	signerLane, _ := c.nodes[2].signer.getLane(1, InteractiveLane)
-	for range duration / interval {
-		c.signTargets(1, InteractiveLane, c.createTargets(callSize)...)
-		if c.clock.RunUntil(interval, func() bool { return signerLane.throttled }) {
-			t.Fatal("a signer throttles a correct coordinator")
+	// The quota is 12.5 targets in each interval.
+	for _, step := range []struct{ intervalCount, callSize, minCount, maxCount int }{
+		{20, 12, 0, 20 * 12}, // the pools grow
+		{50, 12, 50 * 12, 50 * 12},
+		{70, 24, 70 * 12, 70 * 24},
+		{50, 24, 0, 24},
+		{60, 1, 1, 60},
+		{20, 12, 20 * 12, 20 * 12},
+	} {
+		interactiveCount = 0
+		for range step.intervalCount {
+			c.signTargets(1, InteractiveLane, c.createTargets(step.callSize)...)
+			if c.clock.RunUntil(interval, func() bool { return signerLane.throttled }) {
+				t.Fatal("a signer throttles a correct coordinator")
+			}
 		}
-	}
-	c.waitForSignatures()
-	if quota := int(duration / (signerLane.nonceCost + signerLane.shareCost)); interactiveCount/4 < quota {
-		t.Errorf("%d targets were interactive, expected at least %d", interactiveCount/4, quota)
+		c.waitForSignatures()
+		if count := interactiveCount / 4; count < step.minCount || count > step.maxCount {
+			t.Errorf("%d targets of step %+v were interactive", count, step)
+		}
 	}
 }
 

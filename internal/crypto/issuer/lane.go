@@ -84,3 +84,10 @@ func (c *coordinator) selectLane(requested Lane, targetCount int) *coordinatorLa
 	}
 	return l
 }
+
+// chargeOverflow counts targets that selectLane has moved to the bulk lane against the interactive quota too. A sustained
+// overload so closes that lane, which would otherwise sign a random part of it at five times the cost. See journal/vector-code.md.
+func (c *coordinator) chargeOverflow(targetCount int) {
+	l, now := c.lanes[InteractiveLane], c.config.Scheduler.Now()
+	l.quota.chargeCost(now, min(time.Duration(targetCount)*(l.nonceCost+l.shareCost), max(quotaBurst-l.quota.getDebt(now), 0)))
+}
