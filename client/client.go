@@ -50,6 +50,10 @@ type Config struct {
 	// SendHeartbeats ties the endpoints of Register and Issue to this client, as those of an Identity always are. They
 	// leave their services within 30 seconds after it stops or is cut off, and return with it.
 	SendHeartbeats bool
+	// Process, unless empty, is a DNS label that no other running program of this host has. The client then takes over the
+	// registrations of the last one with that label, and an Identity with a Stored certificate and the same endpoint
+	// logs nothing. Create each Identity right after New: other instances are released within seconds.
+	Process string
 	// MirrorNames keeps a copy of all names, so that no lookup waits for a replica. It is off
 	// because every change in the fleet then costs this client bandwidth and memory; turn it on to
 	// look up more than 4,096 services. See journal/names-partial-trie.md.

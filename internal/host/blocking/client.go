@@ -26,6 +26,10 @@ import (
 // DefaultValidity is the default of Config.Validity.
 const DefaultValidity = 10 * time.Minute
 
+// claimTimeout is how long a program with Config.Process has for its identities, if its predecessor is marked down. The
+// endpoints of the others are withdrawn before the rest return.
+const claimTimeout = time.Second
+
 // Config is client.Config, which documents it.
 type Config struct {
 	GenesisHash        schema.Hash
@@ -41,6 +45,7 @@ type Config struct {
 	RevocationInterval time.Duration
 	KeepNamesFresh     bool
 	SendHeartbeats     bool
+	Process            string
 	MirrorNames        bool
 	DialContext        func(ctx context.Context, network, address string) (net.Conn, error)
 	Logger             *slog.Logger
@@ -119,7 +124,7 @@ func newClient(config Config, options options) (*Client, error) {
 		Scheduler: c.loop, Network: sockets, Storage: options.storage, Entropy: rand.Reader, Logger: config.Logger,
 		GenesisHash: config.GenesisHash, Replicas: config.Replicas, Relays: config.Relays, HostKey: config.HostKey, Datacenter: config.Datacenter,
 		Chain: config.Chain, Head: config.Head, Validity: config.Validity, RevocationInterval: config.RevocationInterval,
-		KeepNamesFresh: config.KeepNamesFresh, MirrorNames: config.MirrorNames, Process: options.process, SendHeartbeats: config.SendHeartbeats,
+		KeepNamesFresh: config.KeepNamesFresh, MirrorNames: config.MirrorNames, Process: cmp.Or(options.process, config.Process), SendHeartbeats: config.SendHeartbeats,
 		KnownRelays: config.KnownRelays, IsRelay: options.isRelay, AvoidsRelays: options.avoidsRelays,
 	}
 	if config.StateFile != "" && options.storage == nil {
@@ -137,6 +142,9 @@ func newClient(config Config, options options) (*Client, error) {
 	c.core.Submitter.Commits.Subscribe(func(result *submit.Result) {
 		c.registrations.recordCommit(result.Request.Operation, result.Receipt.Index)
 	})
+	if config.Process != "" {
+		c.core.Lifetime.After(claimTimeout, c.core.Endpoints.MarkComplete)
+	}
 	go c.runLoop(sockets)
 	return c, nil
 }
@@ -167,6 +175,10 @@ func (c *Config) validate() error {
 		return invalid.Errorf("genesis hash of Chain is %s, expected %s", c.Chain.GenesisHash(), c.GenesisHash)
 	case c.HostKey != nil && len(c.HostKey) != ed25519.PrivateKeySize:
 		return invalid.Errorf("HostKey has %d bytes, expected %d", len(c.HostKey), ed25519.PrivateKeySize)
+	case c.Process == schema.AgentProcess:
+		return invalid.Errorf("Process is %q, which is the name of the host's agent", c.Process)
+	case c.Process != "" && schema.ValidateLabel("Process", c.Process) != nil:
+		return invalid.Errorf("%w", schema.ValidateLabel("Process", c.Process))
 	case c.Validity < time.Second || c.Validity > schema.MaxValidity:
 		return invalid.Errorf("request validity is %v, expected 1s to %v", c.Validity, schema.MaxValidity)
 	}
