@@ -156,7 +156,20 @@ func (q *Queue[T]) Pop() *Ticket[T] {
 		q.runOwner, q.runLength = owner, 0
 	}
 	q.runLength++
-	owner := q.runOwner
+	return q.popFrom(q.runOwner)
+}
+
+func (q *Queue[T]) popInteractive() *Ticket[T] {
+	if q.queuedCount == 0 {
+		return nil
+	}
+	if owner := q.orders[bySparseness][0].accountQueue; !owner.isBulk && !owner.isAtLimit() {
+		return q.popFrom(owner)
+	}
+	return nil
+}
+
+func (q *Queue[T]) popFrom(owner *accountQueue[T]) *Ticket[T] {
 	q.eventCount++
 	ticket := owner.queued[0]
 	owner.applyChange(func() {
@@ -178,6 +191,9 @@ func (q *Queue[T]) getSpareCapacity() int {
 func (q *Queue[T]) mayContinueRun() bool {
 	owner := q.runOwner
 	if owner == nil || q.runLength == maxRunLength || len(owner.queued) == 0 || owner.isAtLimit() {
+		return false
+	}
+	if owner.newestFirstCount > 0 && q.runLength >= maxSparseTickets { // A longer run would reach back to old values.
 		return false
 	}
 	// Since owner is below its limit, so is the first account of each order.

@@ -45,13 +45,18 @@ func (s *SharedQueue[T]) Push(value T, payer Payer, priority schema.Priority, de
 }
 
 // Pop returns the next Ticket, or nil if every queued value waits behind the limit of its account or of its relay.
-func (s *SharedQueue[T]) Pop() *Ticket[T] {
+func (s *SharedQueue[T]) Pop() *Ticket[T] { return s.popInTurn((*Queue[T]).Pop) }
+
+// PopInteractive is Pop for the accounts that have no backlog.
+func (s *SharedQueue[T]) PopInteractive() *Ticket[T] { return s.popInTurn((*Queue[T]).popInteractive) }
+
+func (s *SharedQueue[T]) popInTurn(pop func(*Queue[T]) *Ticket[T]) *Ticket[T] {
 	for range 2 {
 		var ticket *Ticket[T]
 		if s.isRelayTurn {
-			ticket = s.popRelayed()
+			ticket = s.popRelayed(pop)
 		} else {
-			ticket = s.direct.Pop()
+			ticket = pop(&s.direct)
 		}
 		if s.isRelayTurn = !s.isRelayTurn; ticket != nil {
 			return ticket
@@ -60,11 +65,11 @@ func (s *SharedQueue[T]) Pop() *Ticket[T] {
 	return nil
 }
 
-func (s *SharedQueue[T]) popRelayed() *Ticket[T] {
+func (s *SharedQueue[T]) popRelayed(pop func(*Queue[T]) *Ticket[T]) *Ticket[T] {
 	for range s.relays {
 		s.nextRelay = (s.nextRelay + 1) % len(s.relays)
 		if queue := s.relays[s.nextRelay]; queue.queuedCount > 0 && queue.inFlightCount < queue.relayLimit {
-			if ticket := queue.Pop(); ticket != nil {
+			if ticket := pop(queue); ticket != nil {
 				return ticket
 			}
 		}

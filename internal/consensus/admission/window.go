@@ -3,46 +3,48 @@ package admission
 import "time"
 
 const (
-	minWindowRequests     = 16
-	initialWindowRequests = 256
+	// The base of a window is all that an idle replica may forward. It shrinks on a cluster that needs longer than
+	// targetLatency for that, and faster above severeLatency, where signing sessions time out.
+	minBaseRequests, maxBaseRequests = 16, 256
+	targetLatency                    = 1500 * time.Millisecond
+	severeLatency                    = 4 * time.Second
+	// queueingTime is how much of the cluster's work the rest of a window holds, beyond the network's delay.
+	queueingTime = 500 * time.Millisecond
 	// maxUnansweredRequests lets as many await their signatures as await execution.
 	maxUnansweredRequests = 2 * WindowRequests
-	// targetLatency is the time in the window above which it shrinks, and severeLatency that above
-	// which signing sessions time out. The latency can overshoot to twice the target.
-	targetLatency = 1800 * time.Millisecond
-	severeLatency = 4 * time.Second
 )
 
-// A WindowLimit sizes an entry replica's window to about two seconds of the cluster's work, up to
-// maxUnansweredRequests. More would only wait where priorities no longer apply, and on slow machines it
-// would time out there after its signatures have been paid for (journal/adaptive-window.md).
-// The zero value is ready to use.
+// A WindowLimit sizes an entry replica's window by the rate of its answers. More would only wait where priorities no
+// longer apply, and where no request is dropped when its callers have gone. See journal/overload.md. Times are those of a
+// sched.Scheduler, and the zero value is ready to use.
 type WindowLimit struct {
-	// adjustment is the difference from the initial limit, in half requests.
-	adjustment int
+	// baseReduction is in half requests.
+	baseReduction int
+	// recentCount is that of the answers up to countedAt. It decays with the time constant period.
+	recentCount       float64
+	countedAt, period time.Duration
 }
 
 // Get returns how many requests the window may hold.
-func (w *WindowLimit) Get() int { return initialWindowRequests + w.adjustment/2 }
-
-// GetAtDistance is Get with room for the transitCount requests that long round trips alone keep in the window. That
-// room shrinks with a limit that late answers have lowered.
-func (w *WindowLimit) GetAtDistance(transitCount int) int {
-	return min(w.Get()+transitCount*min(w.Get(), initialWindowRequests)/initialWindowRequests, maxUnansweredRequests)
+func (w *WindowLimit) Get(now time.Duration) int {
+	return min(maxBaseRequests-w.baseReduction/2+int(w.getRecentCount(now)), maxUnansweredRequests)
 }
 
-// ObserveAnswer adapts the limit to one request's time in the window. A full window of timely
-// answers doubles or quadruples it if a backlog waits, and a full window of late ones halves it.
-func (w *WindowLimit) ObserveAnswer(latency time.Duration, hasBacklog bool) {
+func (w *WindowLimit) getRecentCount(now time.Duration) float64 {
+	period := max(w.period, queueingTime)
+	return w.recentCount * float64(period) / float64(period+now-w.countedAt)
+}
+
+// ObserveAnswer takes one request's time in the window, of which networkTime is due to distance.
+func (w *WindowLimit) ObserveAnswer(now, latency, networkTime time.Duration) {
+	w.recentCount, w.countedAt, w.period = w.getRecentCount(now)+1, now, queueingTime+networkTime
 	switch {
 	case latency > severeLatency:
-		w.adjustment -= 2
-	case latency > targetLatency:
-		w.adjustment--
-	case hasBacklog && latency < targetLatency/4:
-		w.adjustment += 6
-	case hasBacklog:
-		w.adjustment += 2
+		w.baseReduction += 2
+	case latency > targetLatency+networkTime:
+		w.baseReduction++
+	default:
+		w.baseReduction--
 	}
-	w.adjustment = min(max(w.adjustment, 2*(minWindowRequests-initialWindowRequests)), 2*(maxUnansweredRequests-initialWindowRequests))
+	w.baseReduction = min(max(w.baseReduction, 0), 2*(maxBaseRequests-minBaseRequests))
 }

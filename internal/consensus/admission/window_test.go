@@ -7,30 +7,31 @@ import (
 
 func TestWindowLimitFollowsTheDrainRate(t *testing.T) {
 	var limit WindowLimit
+	var now time.Duration
 	for _, rate := range []int{100_000, 30, 500, 5, 100_000} {
 		// A first-in, first-out server that is given a new request whenever the window has room.
-		var now, latency time.Duration
+		var latency time.Duration
 		var admitted []time.Duration
 		for step := range 50_000 {
-			for len(admitted) < limit.Get() {
+			for len(admitted) < limit.Get(now) {
 				admitted = append(admitted, now)
 			}
 			now += time.Second / time.Duration(rate)
 			latency, admitted = now-admitted[0], admitted[1:]
-			limit.ObserveAnswer(latency, true)
-			if step > 2*maxUnansweredRequests && (latency > severeLatency || limit.Get() < min(rate/2, maxUnansweredRequests)) {
-				t.Fatalf("at %d requests a second the limit is %d and the latency %v", rate, limit.Get(), latency)
+			limit.ObserveAnswer(now, latency, 0)
+			if step > 2*maxUnansweredRequests && (latency > severeLatency || limit.Get(now) < min(rate/2, maxUnansweredRequests) || rate >= 30 && latency > 2*targetLatency) {
+				t.Fatalf("at %d requests a second the limit is %d and the latency %v", rate, limit.Get(now), latency)
 			}
 		}
 	}
 }
 
-func TestWindowLimitGrowsOnlyBehindABacklog(t *testing.T) {
+func TestWindowLimitReturnsToItsBaseAfterABacklog(t *testing.T) {
 	var limit WindowLimit
 	for range 10_000 {
-		limit.ObserveAnswer(time.Millisecond, false)
+		limit.ObserveAnswer(0, time.Millisecond, 0)
 	}
-	if limit.Get() != initialWindowRequests {
-		t.Errorf("limit is %d, expected %d", limit.Get(), initialWindowRequests)
+	if busy, idle := limit.Get(0), limit.Get(2*time.Hour); busy != maxUnansweredRequests || idle != maxBaseRequests {
+		t.Errorf("limit is %d and later %d, expected %d and %d", busy, idle, maxUnansweredRequests, maxBaseRequests)
 	}
 }

@@ -119,16 +119,16 @@ func (s *submission) pushTicket(payer admission.Payer) {
 	if slices.ContainsFunc(s.tickets, func(ticket *admission.Ticket[*submission]) bool { return ticket.GetPayer() == payer }) {
 		return
 	}
-	priority := schema.PriorityService
-	if s.admitted {
-		priority = s.Verified.Operation.Priority()
-	}
-	s.tickets = append(s.tickets, s.queue.Push(s, payer, priority, s.deadline, s.position))
+	s.tickets = append(s.tickets, s.queue.Push(s, payer, s.priority, s.deadline, s.position))
 }
 
 // popSubmission returns the next submission of queue, with only the ticket that is in flight, or nil.
 func popSubmission(queue *admission.SharedQueue[*submission]) *submission {
-	popped := queue.Pop()
+	return takeTicket(queue.Pop())
+}
+
+// takeTicket is popSubmission for a ticket that has been popped, or nil.
+func takeTicket(popped *admission.Ticket[*submission]) *submission {
 	if popped == nil {
 		return nil
 	}
@@ -163,10 +163,10 @@ func (s *submission) isAbandoned() bool {
 	return !slices.ContainsFunc(s.waiters, func(w *waiter) bool { return !w.isCancelled })
 }
 
-// isDroppable reports whether an admitted submission that has not been forwarded is no longer needed. A removal or a
+// isDroppable reports whether a submission that has its order, and has not been forwarded, is no longer needed. A removal or a
 // control request still is, since its caller may have gone because it is shutting down.
 func (s *submission) isDroppable() bool {
-	return s.isAbandoned() && s.Verified.Operation.Priority() == schema.PriorityService
+	return s.isAbandoned() && s.priority == schema.PriorityService
 }
 
 // dropSubmission ends an abandoned submission. Other replicas may commit its request.

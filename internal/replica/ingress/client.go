@@ -37,7 +37,7 @@ func (c *Client) Cancel(id uint64) {
 	if w := c.awaited[id]; w != nil {
 		delete(c.awaited, id)
 		w.isCancelled = true
-		if s := w.submission; s.admitted && !s.inWindow && s.isDroppable() {
+		if s := w.submission; s.queue == &c.intake.queue && s.isDroppable() {
 			c.intake.dropSubmission(s)
 		}
 	}

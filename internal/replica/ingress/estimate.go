@@ -63,7 +63,7 @@ func (e *waitEstimator) estimateWait(now time.Duration, backlog int) time.Durati
 // their own account's limit, since they delay nobody else.
 func (i *Intake) countLoad() int {
 	refusedCount := len(i.unconfirmed) + len(i.confirming)
-	return max(0, len(i.submissions)-refusedCount-i.unverified.CountThrottled()-i.controlQueue.CountThrottled()-i.queue.CountThrottled())
+	return max(0, len(i.submissions)-refusedCount-i.arrivals.CountThrottled()-i.controlQueue.CountThrottled()-i.queue.CountThrottled())
 }
 
 func (i *Intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountThrottled() }

@@ -20,15 +20,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-const (
-	// maxAdmissionJobs bounds the goroutines that check arriving requests.
-	maxAdmissionJobs = 2
-	// A request is ordered as if it were due when its instance's certificate expires, but within
-	// maxDeadline, so that nothing starves. A new instance is due after newInstanceDeadline.
-	maxDeadline         = time.Minute
-	newInstanceDeadline = 10 * time.Second
-)
-
 // Config holds the inputs of an Intake.
 type Config struct {
 	env.Env
@@ -77,7 +68,7 @@ type Intake struct {
 	submissions map[schema.Hash]*submission
 	backlog     backlog
 
-	unverified admission.SharedQueue[*submission]
+	arrivals   admission.SharedQueue[*submission]
 	admitting  sched.DeferredCall
 	jobCount   int
 	signatures state.SignatureCache
@@ -87,7 +78,11 @@ type Intake struct {
 	sweepStart          time.Duration
 	// forwarded and control hold what has left the queues and has not been executed.
 	forwarded, control []*submission
-	unexecutedBytes    int
+	// The last unsentCount of forwarded have yet to be sent.
+	unsentCount int
+	// checkingCount requests have left the queue for their checks. They count toward the window, as do their checkingBytes.
+	checkingCount, checkingBytes int
+	unexecutedBytes              int
 	// The window also covers executed requests until they are answered, so signing has no backlog.
 	windowRequests int
 	windowLimit    admission.WindowLimit
@@ -137,7 +132,10 @@ type submission struct {
 	ordering.Request
 	waiters []*waiter
 	// admitted is set once Verified is valid.
-	admitted                      bool
+	admitted bool
+	// The order is valid from wasQueued on. Until admitted it is only what the request claims.
+	wasQueued                     bool
+	priority                      schema.Priority
 	arrivedAt, deadline, position time.Duration
 	// queue is the one in which its tickets wait, or nil.
 	queue   *admission.SharedQueue[*submission]
@@ -175,7 +173,7 @@ func (i *Intake) submitRequest(encoded []byte, from *waiter) *schema.Refusal {
 		return refusal
 	}
 	if added := i.addWaiter(encoded, from); added != nil {
-		added.queue = &i.unverified
+		added.queue = &i.arrivals
 		added.pushTicket(from.payer)
 		i.admitting.Request(i.Scheduler, i.startAdmission)
 	}
@@ -205,119 +203,9 @@ func (i *Intake) addWaiter(encoded []byte, from *waiter) *submission {
 		i.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
 		i.estimator.resume(i.Scheduler.Now())
 	}
-	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, arrivedAt: i.Scheduler.Now()}
+	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, priority: schema.PriorityService, arrivedAt: i.Scheduler.Now()}
 	i.submissions[digest], from.submission = added, added
 	return added
-}
-
-func (i *Intake) startAdmission() {
-	for i.jobCount < maxAdmissionJobs {
-		var chunk []*submission
-		for len(chunk) < ordering.VerificationChunk {
-			s := popSubmission(&i.unverified)
-			if s == nil {
-				break
-			}
-			chunk = append(chunk, s)
-		}
-		if len(chunk) == 0 {
-			return
-		}
-		i.jobCount++
-		i.checkSubmissions(chunk, func() {
-			i.jobCount--
-			i.startAdmission()
-		})
-	}
-}
-
-// checkSubmissions verifies submissions and runs them against the state, off the loop, then queues them.
-func (i *Intake) checkSubmissions(chunk []*submission, done func()) {
-	genesis, view, sweepStart := i.GetChain().GenesisHash(), i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
-	var refusals []*schema.Refusal
-	i.Scheduler.Go(sched.Urgent, func() {
-		encoded := make([][]byte, len(chunk))
-		for j, s := range chunk {
-			encoded[j] = s.Encoded
-		}
-		for j, verified := range i.signatures.VerifyRequests(genesis, encoded) {
-			chunk[j].Verified = verified
-		}
-		refusals = checkAgainstView(view, chunk, sweepStart)
-	}, func() {
-		for j, s := range chunk {
-			if s.needsCurrentView(refusals[j]) {
-				i.releaseTickets(s, false)
-				i.unconfirmed = append(i.unconfirmed, s)
-			} else {
-				i.admitSubmission(s, refusals[j])
-			}
-		}
-		i.confirmRefusals()
-		i.fillWindow()
-		done()
-	})
-}
-
-// checkAgainstView returns the refusal of each verified submission, and sets the queue order of the others.
-func checkAgainstView(view *state.View, submissions []*submission, sweepStart time.Duration) []*schema.Refusal {
-	check, refusals := view.NewChecker(), make([]*schema.Refusal, len(submissions))
-	for j, s := range submissions {
-		refusals[j] = checkRequest(view, check, &s.Verified)
-		if refusals[j] == nil {
-			s.position = sweepStart + computeSweepOffset(s.Verified.Operation)
-			s.deadline = s.position + computeUrgency(view, s.Verified.Operation)
-		}
-	}
-	return refusals
-}
-
-// checkRequest does not judge a request by a state that is older than its author's.
-func checkRequest(view *state.View, check func(*state.VerifiedRequest) *schema.Refusal, verified *state.VerifiedRequest) *schema.Refusal {
-	if verified.Refusal == nil && schema.SequenceLogSize(verified.Sequence) > view.LogSize() {
-		return protocol.RefuseFor(2*env.TickInterval, schema.Unavailable, "the request follows log size %d, and this replica has %d",
-			schema.SequenceLogSize(verified.Sequence), view.LogSize())
-	}
-	return check(verified)
-}
-
-func computeUrgency(view *state.View, operation schema.Operation) time.Duration {
-	if issue, isIssue := operation.(*schema.Issue); isIssue {
-		if instance, found := view.FindInstance(issue.Name); found && instance.CertificateExpiry != 0 {
-			return min(max(instance.CertificateExpiry.Time().Sub(view.Seal().Time.Time()), 0), maxDeadline)
-		}
-	}
-	return newInstanceDeadline
-}
-
-func (i *Intake) admitSubmission(s *submission, refusal *schema.Refusal) {
-	if refusal == nil && !s.IsControl() {
-		refusal = i.CheckServing()
-	}
-	if refusal == nil {
-		refusal = i.chargeAuthor(s)
-	}
-	i.releaseTickets(s, refusal == nil && !s.isDroppable())
-	if refusal != nil {
-		i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
-		return
-	}
-	s.admitted = true
-	switch {
-	case s.isDroppable():
-		i.dropSubmission(s)
-		return
-	case s.waiters[0].client == nil:
-		i.moveToWindow(s)
-		return
-	case s.IsControl():
-		s.queue = &i.controlQueue
-	default:
-		s.queue = &i.queue
-	}
-	for _, w := range s.waiters {
-		s.pushTicket(w.payer)
-	}
 }
 
 // finishSubmission answers a submission's waiters and frees its slot in the window. Reply is nil if all are cancelled.
@@ -326,12 +214,13 @@ func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
 		return
 	}
 	delete(i.submissions, s.Digest)
+	now := i.Scheduler.Now()
 	i.releaseTickets(s, s.executed && !s.isReplay)
 	if s.inWindow {
 		s.inWindow = false
 		i.windowRequests--
-		i.windowLimit.ObserveAnswer(i.Scheduler.Now()-s.forwardedAt, i.hasBacklog())
-		i.estimator.observeAnswer(i.Scheduler.Now(), s.forwardedAt)
+		i.windowLimit.ObserveAnswer(now, now-s.forwardedAt, i.getNetworkTime())
+		i.estimator.observeAnswer(now, s.forwardedAt)
 		i.forwarding.Request(i.Scheduler, i.fillWindow)
 	}
 	switch reply := reply.(type) {
@@ -340,7 +229,7 @@ func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
 		i.reportRefusal(&s.Verified, &reply.Refusal)
 	case *protocol.Committed:
 		i.counters.CommittedCount++
-		i.counters.Durations.Observe(i.Scheduler.Now() - s.arrivedAt)
+		i.counters.Durations.Observe(now - s.arrivedAt)
 	}
 	for _, w := range s.waiters {
 		if w.client == nil {
@@ -354,7 +243,7 @@ func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
 
 // ReviewSubmissions ends the requests that were replayed, have become invalid or lack a quorum.
 func (i *Intake) ReviewSubmissions() {
-	i.unverified.TrackInteractiveAccounts(i.Scheduler.Now())
+	i.arrivals.TrackInteractiveAccounts(i.Scheduler.Now())
 	i.queue.TrackInteractiveAccounts(i.Scheduler.Now())
 	i.controlQueue.TrackInteractiveAccounts(i.Scheduler.Now())
 	i.estimator.sampleDrainRate(i.Scheduler.Now(), i.hasBacklog())

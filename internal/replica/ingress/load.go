@@ -13,6 +13,7 @@ const (
 	// minLightLoad is what one replica collects in a stall of 400 ms at 270 requests a second.
 	minLightLoad           = 64
 	lightRequestsPerSecond = 4000
+	roundTripsPerRequest   = 3
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
 	maxCountedLoad      = 512
 	maxCountedRoundTrip = 150 * time.Millisecond
@@ -20,7 +21,12 @@ const (
 
 // countInTransit returns how many requests distance keeps in progress at lightRequestsPerSecond.
 func (i *Intake) countInTransit() int {
-	return int(3 * min(i.GetRoundTrip(), maxCountedRoundTrip) * lightRequestsPerSecond / time.Second)
+	return int(i.getNetworkTime() * lightRequestsPerSecond / time.Second)
+}
+
+// getNetworkTime returns the part of a request's latency that is due to distance.
+func (i *Intake) getNetworkTime() time.Duration {
+	return roundTripsPerRequest * min(i.GetRoundTrip(), maxCountedRoundTrip)
 }
 
 // isLoadLight reports whether this replica takes hedges and signs early. Distance explains no request outside the window.

@@ -122,7 +122,7 @@ func TestBacklogLeavesRoomForOtherHostsAndRelays(t *testing.T) {
 
 func TestQueuedRequestIsDroppedOnlyWithItsLastCallerAndNeverARemoval(t *testing.T) {
 	f := newRelayFixture(t)
-	f.intake.windowRequests = f.intake.windowLimit.Get()
+	f.intake.windowRequests = f.intake.windowLimit.Get(0) + interactiveReserve
 	first, second := f.intake.NewClient(getKey("relay-0")), f.intake.NewClient(getKey("relay-1"))
 	shared := f.signRegister("host-0", 0)
 	removal := f.Source.Sign("host-1", &schema.Deregister{Name: schema.InstanceName{Service: "web", Instance: "stopped"}}).Marshal()
@@ -140,5 +140,27 @@ func TestQueuedRequestIsDroppedOnlyWithItsLastCallerAndNeverARemoval(t *testing.
 	f.intake.fillWindow()
 	if len(f.forwarded) != 1 || string(f.forwarded[0].Encoded) != string(removal) || f.intake.CountUnanswered() != 1 {
 		t.Errorf("%d requests were forwarded, expected only the removal", len(f.forwarded))
+	}
+}
+
+func TestRequestBehindABacklogIsCheckedOnlyWhenItLeavesTheQueue(t *testing.T) {
+	f := newRelayFixture(t)
+	f.intake.windowRequests = f.intake.windowLimit.Get(0) + interactiveReserve
+	relay := f.intake.NewClient(getKey("relay-0"))
+	f.submitRelayed(relay, 0, "host-0", f.signRegister("host-0", 0))
+	f.Clock.RunFor(time.Millisecond)
+	forged := f.signRegister("host-1", 0)
+	forged[len(forged)-2] ^= 1
+	f.submitRelayed(relay, 1, "host-1", forged)
+	f.submitRelayed(relay, 2, "host-2", f.signRegister("host-2", 0))
+	f.Clock.RunFor(time.Millisecond)
+	if len(f.replies) != 0 || relay.awaited[2].submission.Verified.Request != nil {
+		t.Fatalf("a queued request was checked, and the replies are %v", f.replies)
+	}
+	f.intake.windowRequests = f.intake.windowLimit.Get(0) // Hosts with one request use the reserve.
+	f.intake.fillWindow()
+	f.Clock.RunFor(time.Millisecond)
+	if len(f.forwarded) != 2 || len(f.replies) != 1 || f.intake.checkingCount+f.intake.checkingBytes != 0 {
+		t.Errorf("%d requests were forwarded and %d refused, expected 2 and 1", len(f.forwarded), len(f.replies))
 	}
 }

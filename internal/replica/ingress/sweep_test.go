@@ -21,7 +21,7 @@ func TestBacklogLeavesInTheOrderOfTheNameTrieAndOlderSweepsFirst(t *testing.T) {
 	}
 	f.Stored.Batches = f.ReplaySource()
 	f.initIntake()
-	f.intake.windowRequests = f.intake.windowLimit.Get()
+	f.intake.windowRequests = f.intake.windowLimit.Get(0) + interactiveReserve
 	for step, delay := range []time.Duration{time.Second, maxSweepAge, time.Second, time.Second} {
 		for host := range hostCount {
 			issue := audittest.NewIssue(fmt.Sprintf("s%d-%d", step/2, step*hostCount+host), "i", "")

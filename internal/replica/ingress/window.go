@@ -17,6 +17,9 @@ import (
 // maxControlInFlight leaves part of the watch quota for the replica's own requests.
 const maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
 
+// An account with few requests may exceed the window by interactiveReserve, so that it does not wait for the next answers.
+const interactiveReserve = 16
+
 // fillWindow fills the windows from the queues.
 func (i *Intake) fillWindow() {
 	for len(i.control) < maxControlInFlight {
@@ -26,17 +29,42 @@ func (i *Intake) fillWindow() {
 		}
 		i.moveToWindow(s)
 	}
-	first, maxUnexecuted := len(i.forwarded), min(i.computeMaxUnexecuted(i.countLoad()), admission.WindowRequests)
-	windowLimit := i.windowLimit.GetAtDistance(i.countInTransit())
-	for i.windowRequests < windowLimit && i.unexecutedBytes < admission.WindowBytes && len(i.forwarded) < maxUnexecuted {
-		s := popSubmission(&i.queue)
+	var unchecked []*submission
+	maxUnexecuted, windowLimit := min(i.computeMaxUnexecuted(i.countLoad()), admission.WindowRequests), i.windowLimit.Get(i.Scheduler.Now())
+	for i.unexecutedBytes+i.checkingBytes < admission.WindowBytes && len(i.forwarded)+i.checkingCount < maxUnexecuted {
+		s := i.popForWindow(windowLimit - i.windowRequests - i.checkingCount)
 		if s == nil {
 			break
 		}
-		i.moveToWindow(s)
+		if s.admitted {
+			i.moveToWindow(s)
+		} else {
+			unchecked, i.checkingCount, i.checkingBytes = append(unchecked, s), i.checkingCount+1, i.checkingBytes+len(s.Encoded)
+		}
 	}
-	i.forwardAdded(i.forwarded[first:])
+	for chunk := range slices.Chunk(unchecked, ordering.VerificationChunk) {
+		i.checkSubmissions(chunk, func() {
+			for _, s := range chunk {
+				i.checkingCount, i.checkingBytes = i.checkingCount-1, i.checkingBytes-len(s.Encoded)
+			}
+		})
+	}
+	unsent := i.forwarded[len(i.forwarded)-i.unsentCount:]
+	i.unsentCount = 0
+	i.forwardAdded(unsent)
 	i.completion.flush()
+}
+
+// popForWindow returns the next submission for a window with freeCount slots, or nil.
+func (i *Intake) popForWindow(freeCount int) *submission {
+	switch {
+	case freeCount > 0:
+		return popSubmission(&i.queue)
+	case freeCount > -interactiveReserve:
+		return takeTicket(i.queue.PopInteractive())
+	default:
+		return nil
+	}
 }
 
 // moveToWindow moves a submission from its queue into its window.
@@ -57,6 +85,7 @@ func (i *Intake) moveToWindow(s *submission) {
 		i.sendToLeader([]*submission{s}, true)
 	default:
 		i.forwarded, i.unexecutedBytes = append(i.forwarded, s), i.unexecutedBytes+len(s.Encoded)
+		i.unsentCount++ // Each caller ends with fillWindow.
 	}
 }
 
@@ -98,9 +127,13 @@ func (i *Intake) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) {
 		if s == nil || !s.inWindow || s.executed {
 			continue
 		}
-		if outcome := batch.Outcomes[j]; outcome.Refusal != nil {
+		switch outcome := batch.Outcomes[j]; {
+		case outcome.Refusal != nil:
 			i.finishSubmission(s, &protocol.Refused{Refusal: *outcome.Refusal})
-		} else {
+		case s.isAbandoned(): // Nobody needs its signature.
+			s.executed = true
+			i.finishSubmission(s, nil)
+		default:
 			i.completion.addExecuted(s, outcome.Index)
 		}
 	}

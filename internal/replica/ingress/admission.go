@@ -1,0 +1,179 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/env"
+	"github.com/lomafreight/septet/internal/replica/ordering"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
+)
+
+// A request is checked before it is forwarded: its signatures, and then against the state. Behind a backlog that waits
+// until it leaves the queue, so a request that is dropped has only been parsed. See journal/overload.md.
+
+const (
+	// maxAdmissionJobs bounds the goroutines that examine arriving requests.
+	maxAdmissionJobs = 2
+	// A request is ordered as if it were due when its instance's certificate expires, but within
+	// maxDeadline, so that nothing starves. A new instance is due after newInstanceDeadline.
+	maxDeadline         = time.Minute
+	newInstanceDeadline = 10 * time.Second
+)
+
+func (i *Intake) startAdmission() {
+	for i.jobCount < maxAdmissionJobs {
+		var chunk []*submission
+		for len(chunk) < ordering.VerificationChunk {
+			s := popSubmission(&i.arrivals)
+			if s == nil {
+				break
+			}
+			chunk = append(chunk, s)
+		}
+		if len(chunk) == 0 {
+			return
+		}
+		i.jobCount++
+		i.examineArrivals(chunk, func() {
+			i.jobCount--
+			i.startAdmission()
+		})
+	}
+}
+
+// examineArrivals queues the submissions of chunk. It checks at once those whose account or queue depends on the result.
+func (i *Intake) examineArrivals(chunk []*submission, done func()) {
+	if !i.hasBacklog() {
+		i.checkSubmissions(chunk, done)
+		return
+	}
+	var undeferred, deferred []*submission
+	for _, s := range chunk {
+		if slices.ContainsFunc(s.waiters, func(w *waiter) bool { return w.payer.Account == unenrolledAccount }) {
+			undeferred = append(undeferred, s)
+		} else {
+			deferred = append(deferred, s)
+		}
+	}
+	view, sweepStart := i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
+	i.Scheduler.Go(sched.Urgent, func() {
+		deferred = slices.DeleteFunc(deferred, func(s *submission) bool {
+			request, err := schema.ParseRequest(s.Encoded)
+			if err != nil || request.Operation.Priority() == schema.PriorityControl {
+				undeferred = append(undeferred, s)
+				return true
+			}
+			s.setQueueOrder(view, request.Operation, sweepStart)
+			return false
+		})
+	}, func() {
+		for _, s := range deferred {
+			i.queueSubmission(s)
+		}
+		if i.fillWindow(); len(undeferred) > 0 {
+			i.checkSubmissions(undeferred, done)
+		} else {
+			done()
+		}
+	})
+}
+
+// checkSubmissions verifies submissions and runs them against the state, off the loop, and passes on those that are valid.
+func (i *Intake) checkSubmissions(chunk []*submission, done func()) {
+	genesis, view, sweepStart := i.GetChain().GenesisHash(), i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
+	var refusals []*schema.Refusal
+	i.Scheduler.Go(sched.Urgent, func() {
+		encoded := make([][]byte, len(chunk))
+		for j, s := range chunk {
+			encoded[j] = s.Encoded
+		}
+		for j, verified := range i.signatures.VerifyRequests(genesis, encoded) {
+			chunk[j].Verified = verified
+		}
+		refusals = checkAgainstView(view, chunk, sweepStart)
+	}, func() {
+		for j, s := range chunk {
+			if s.needsCurrentView(refusals[j]) {
+				i.releaseTickets(s, false)
+				i.unconfirmed = append(i.unconfirmed, s)
+			} else {
+				i.admitSubmission(s, refusals[j])
+			}
+		}
+		i.confirmRefusals()
+		done()
+		i.fillWindow()
+	})
+}
+
+// checkAgainstView returns the refusal of each verified submission, and sets the queue order of the others if they have none.
+func checkAgainstView(view *state.View, submissions []*submission, sweepStart time.Duration) []*schema.Refusal {
+	check, refusals := view.NewChecker(), make([]*schema.Refusal, len(submissions))
+	for j, s := range submissions {
+		if refusals[j] = checkRequest(view, check, &s.Verified); refusals[j] == nil && !s.wasQueued {
+			s.setQueueOrder(view, s.Verified.Operation, sweepStart)
+		}
+	}
+	return refusals
+}
+
+// checkRequest does not judge a request by a state that is older than its author's.
+func checkRequest(view *state.View, check func(*state.VerifiedRequest) *schema.Refusal, verified *state.VerifiedRequest) *schema.Refusal {
+	if verified.Refusal == nil && schema.SequenceLogSize(verified.Sequence) > view.LogSize() {
+		return protocol.RefuseFor(2*env.TickInterval, schema.Unavailable, "the request follows log size %d, and this replica has %d",
+			schema.SequenceLogSize(verified.Sequence), view.LogSize())
+	}
+	return check(verified)
+}
+
+func (s *submission) setQueueOrder(view *state.View, operation schema.Operation, sweepStart time.Duration) {
+	s.priority, s.position = operation.Priority(), sweepStart+computeSweepOffset(operation)
+	s.deadline = s.position + computeUrgency(view, operation)
+}
+
+func computeUrgency(view *state.View, operation schema.Operation) time.Duration {
+	if issue, isIssue := operation.(*schema.Issue); isIssue {
+		if instance, found := view.FindInstance(issue.Name); found && instance.CertificateExpiry != 0 {
+			return min(max(instance.CertificateExpiry.Time().Sub(view.Seal().Time.Time()), 0), maxDeadline)
+		}
+	}
+	return newInstanceDeadline
+}
+
+// admitSubmission takes the result of the checks. A submission that has already had its turn enters the window.
+func (i *Intake) admitSubmission(s *submission, refusal *schema.Refusal) {
+	if refusal == nil && !s.IsControl() {
+		refusal = i.CheckServing()
+	}
+	if refusal == nil {
+		refusal = i.chargeAuthor(s)
+	}
+	s.admitted = refusal == nil
+	switch {
+	case refusal != nil:
+		i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
+	case s.waiters[0].client == nil || s.wasQueued && len(s.tickets) > 0 && !s.isDroppable():
+		i.moveToWindow(s)
+	default:
+		i.queueSubmission(s)
+	}
+}
+
+// queueSubmission moves a submission whose order is set to its queue, unless it is no longer needed.
+func (i *Intake) queueSubmission(s *submission) {
+	if i.releaseTickets(s, !s.isDroppable()); s.isDroppable() {
+		i.dropSubmission(s)
+		return
+	}
+	s.queue, s.wasQueued = &i.queue, true
+	if s.priority == schema.PriorityControl {
+		s.queue = &i.controlQueue
+	}
+	for _, w := range s.waiters {
+		s.pushTicket(w.payer)
+	}
+}
