@@ -20,6 +20,9 @@ choice. Entries record what was true when they were written. Current figures are
 - [The entry window adapts to the cluster's speed](adaptive-window.md)
 - [A peer that floods](flooding-peers.md)
 - [Each host pays for its own waste](host-isolation.md)
+- [A relay's share of a replica, and signed refusals](relay-shares.md)
+- [Overload: serve the callers that still wait](overload.md)
+- [Distant regions: a load is a rate, not a count](distant-regions.md)
 - [Sharing connections before a key is proved](connection-isolation.md)
 - [Replicas before clients](client-priority.md)
 - [Evidence files](evidence-format.md)

@@ -14,3 +14,8 @@ A relay's batch of many hosts' requests needs the same savings as a dense host's
 | **Frames packed per loop turn, each with its own call ID** | Chosen. Sessions, the calling policy and verification still see single calls. |
 
 A receipt in a reply omits its head if that is the previous one's, and the end of its proof that equals the previous one's.
+
+## Signatures
+
+A host signed its first eight concurrent requests alone, so a small host that starts ten instances made every replica check nine signatures. The certificate
+requests of one loop turn now share one, and further ones wait from a backlog of four on. Other operations cannot share a signature.

@@ -68,6 +68,7 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- convertHistogram("request_duration_seconds", "Time from the arrival of a committed request to its answer.", &r.Stats.RequestDurations)
 	counter("requests_committed", "Requests answered with a receipt.", r.Stats.RequestsCommitted)
 	counter("requests_refused", "Requests refused after they were accepted for checking.", r.Stats.RequestsRefused)
+	counter("requests_dropped", "Requests dropped because all their callers had gone.", r.Stats.RequestsDropped)
 	counter("requests_overdue", "Requests forwarded again because the leader did not propose them.", r.Stats.OverdueRequests)
 	metrics <- convertHistogram("commit_duration_seconds", "Time from the arrival of a proposal to its committed head.", &r.Stats.CommitDurations)
 	counter("batches", "Batches executed.", r.Stats.Batches)

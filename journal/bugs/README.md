@@ -369,7 +369,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A host over its rate limit refused lookups when one replica was silent](names/hosts-rate-limit-blocks-lookups.md)
 - [A stale lookup failed if the only replica was behind](names/hosts-stale-name-from-lagging-replica.md)
 - [A restarted agent got no stale name from a replica of an earlier epoch](names/hosts-stale-restart-with-earlier-epoch.md)
-- [Partly open: under load a liar held its hosts' lookups and requests](names/liar-holds-hosts-under-load.md)
+- [Under load a liar held its hosts' lookups and requests](names/liar-holds-hosts-under-load.md)
 - [A watch with `AllowStale` never called back](names/library-stale-watch-never-calls-back.md)
 - [A program at the limit of watches learned of a revocation a minute late](names/library-watch-limit-delays-revocation.md)
 - [A program at the limit of watches did not clear its down mark](names/library-watch-limit-keeps-down-mark.md)

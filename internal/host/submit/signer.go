@@ -15,7 +15,7 @@ import (
 
 const (
 	// minBacklog is the number of unanswered requests from which further ones wait to share a signature.
-	minBacklog = 8
+	minBacklog = 4
 	// The wait ends when the backlog has drained below minBacklog, or after delayPerRequest for each of its
 	// requests, up to maxSigningDelay.
 	delayPerRequest, maxSigningDelay = 5 * time.Millisecond, 250 * time.Millisecond
@@ -28,7 +28,7 @@ type requestSigner struct {
 	genesis schema.Hash
 	// unansweredCount excludes the requests of pending.
 	unansweredCount int
-	// pending is nil while unansweredCount is below minBacklog.
+	// pending is nil unless a request waits for others.
 	pending *signingRound
 }
 
@@ -64,15 +64,18 @@ func (s *requestSigner) signIssue(request *schema.Request, author ed25519.Privat
 	}
 	round := s.pending
 	round.requests = append(round.requests, unsignedRequest{request, nametrie.Key(name), done})
-	if s.unansweredCount < minBacklog {
-		s.signPending()
-	} else if len(round.requests) == 1 {
-		s.env.After(min(time.Duration(s.unansweredCount)*delayPerRequest, maxSigningDelay), func() {
-			if s.pending == round {
-				s.signPending()
-			}
-		})
+	if len(round.requests) > 1 {
+		return
 	}
+	var delay time.Duration // Even without a delay, the requests of one loop turn share a signature.
+	if s.unansweredCount >= minBacklog {
+		delay = min(time.Duration(s.unansweredCount)*delayPerRequest, maxSigningDelay)
+	}
+	s.env.After(delay, func() {
+		if s.pending == round {
+			s.signPending()
+		}
+	})
 }
 
 func (s *requestSigner) finishRequest() {

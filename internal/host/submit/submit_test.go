@@ -46,7 +46,8 @@ func TestOnlyRequestsBehindABacklogWaitToShareASignature(t *testing.T) {
 			t.Fatalf("%d requests have %d signatures, expected %d and %d", len(*signed), len(signatures), expectedRequestCount, expectedSignatureCount)
 		}
 	}
-	expectSignatures(startSigning(1, minBacklog), minBacklog, minBacklog)
+	expectSignatures(startSigning(1, minBacklog-1), minBacklog-1, 1) // These are of one loop turn.
+	expectSignatures(startSigning(1, 1), 1, 1)
 
 	signed := startSigning(1, 40)
 	expectSignatures(signed, 0, 0)

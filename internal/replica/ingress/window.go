@@ -30,7 +30,7 @@ func (i *Intake) fillWindow() {
 		i.moveToWindow(s)
 	}
 	var unchecked []*submission
-	maxUnexecuted, windowLimit := min(i.computeMaxUnexecuted(i.countLoad()), admission.WindowRequests), i.windowLimit.Get(i.Scheduler.Now())
+	maxUnexecuted, windowLimit := min(i.computeMaxUnexecuted(i.countLoad())+i.countInTransit(), admission.WindowRequests), i.windowLimit.Get(i.Scheduler.Now())
 	for i.unexecutedBytes+i.checkingBytes < admission.WindowBytes && len(i.forwarded)+i.checkingCount < maxUnexecuted {
 		s := i.popForWindow(windowLimit - i.windowRequests - i.checkingCount)
 		if s == nil {

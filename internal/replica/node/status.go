@@ -25,7 +25,7 @@ type Counters struct {
 	// SnapshotsRepaired counts the snapshots of past states that were fetched from peers.
 	SnapshotsRepaired uint64
 	// Requests are those for which this replica was the entry.
-	RequestsCommitted, RequestsRefused, OverdueRequests uint64
+	RequestsCommitted, RequestsRefused, RequestsDropped, OverdueRequests uint64
 	// PeerFaults counts invalid messages and shares from peers.
 	PeerFaults uint64
 	// WastedRequests counts the executed requests that added no entry.
@@ -59,7 +59,7 @@ func (n *Node) Stats() Stats {
 	counters := Counters{
 		Batches: n.executor.CountBatches(), CommitDurations: n.executor.GetCommitDurations(),
 		ViewChanges: n.proposer.CountViewChanges(), WastedRequests: n.proposer.CountWastedRequests(),
-		RequestsCommitted: requests.CommittedCount, RequestsRefused: requests.RefusedCount,
+		RequestsCommitted: requests.CommittedCount, RequestsRefused: requests.RefusedCount, RequestsDropped: requests.DroppedCount,
 		OverdueRequests: requests.OverdueCount, RequestDurations: requests.Durations,
 		Renewals: n.renewer.CountRenewals(), PeerFaults: n.peers.CountFaults(),
 	}

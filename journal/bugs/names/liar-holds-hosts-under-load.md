@@ -1,4 +1,4 @@
-# Partly open: under load a liar held its hosts' lookups and requests
+# Under load a liar held its hosts' lookups and requests
 
 **Found by** the developers of [hedge admission](../../hedge-admission.md).
 
@@ -34,8 +34,8 @@ to stand for 40,000 hosts, which were not run.
 - Making every hedge of a stale host overdue still refuses lookups first, and adds handshakes until half of the fleet is stale.
 - Admitting the dials of late requests up to 1.2 s gained nothing over the ordinary limits of syncs, so they keep those.
 
-**Still open.** Above 1.2 s a host cannot tell a liar from a correct replica before it is stale, and above 2.5 s the correct replicas' own hosts are stale too.
-While syncs are late, a liar can also hold a request for about 35 s, and one that commits a host's oldest request every 10 s is treated as before.
-`TestKnownBugLiarKeepsItsResolverStaleUnderHeavyLoad` and `TestKnownBugLiarHoldsARequestWhileSyncsAreLate` show the first two.
+**What remained.** Above 1.2 s a host could not tell a liar from a correct replica before it was stale, and while syncs were late a liar held a request for about 35 s.
 
-**Tests.** `names/overdue_test.go`, `names.DeclinedHedgesDoNotMissTheDeadline`, `calling/urgency_test.go` and `transport.SyncLatencyDecidesWhichHedgesAreDeclined`.
+**Final fix.** Relays carry large fleets, so replicas [decline no dial and no sync](../../relay-shares.md#what-was-deleted).
+
+**Test.** `calling.LiarsDoNotHoldARequestUnderALastingBacklog`.
