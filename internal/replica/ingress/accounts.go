@@ -83,18 +83,18 @@ func (b *backlog) release(payer admission.Payer, encoded []byte) {
 }
 
 // reserveBacklog charges payer for one waiter of the request encoded.
-func (i *Intake) reserveBacklog(payer admission.Payer, encoded []byte) *schema.Refusal {
-	if i.backlog.reserve(payer, encoded) {
+func (f *Frontend) reserveBacklog(payer admission.Payer, encoded []byte) *schema.Refusal {
+	if f.backlog.reserve(payer, encoded) {
 		return nil
 	}
-	retryAfter := min(max(i.EstimateWait()/4, time.Second), 10*time.Second)
-	return protocol.RefuseFor(retryAfter, schema.Overloaded, "%s has a backlog of %d requests, and the share of %s is full", i.Name, len(i.submissions), payer.Account)
+	retryAfter := min(max(f.EstimateWait()/4, time.Second), 10*time.Second)
+	return protocol.RefuseFor(retryAfter, schema.Overloaded, "%s has a backlog of %d requests, and the share of %s is full", f.Name, len(f.submissions), payer.Account)
 }
 
 // chargeAuthor moves the unenrolled waiters of a valid, new request to an account of its author, so that
 // a host that connects anonymously delays no enrolment.
-func (i *Intake) chargeAuthor(s *submission) *schema.Refusal {
-	view := i.Executor.GetView()
+func (f *Frontend) chargeAuthor(s *submission) *schema.Refusal {
+	view := f.Executor.GetView()
 	for _, unenrolled := range s.waiters {
 		if unenrolled.payer.Account != unenrolledAccount {
 			continue
@@ -103,11 +103,11 @@ func (i *Intake) chargeAuthor(s *submission) *schema.Refusal {
 			return nil
 		}
 		payer := admission.Payer{Relay: unenrolled.payer.Relay, Account: "unenrolled keys of " + GetAccount(view, s.Verified.Author)}
-		refusal := i.reserveBacklog(payer, s.Encoded)
+		refusal := f.reserveBacklog(payer, s.Encoded)
 		if refusal != nil {
 			return refusal
 		}
-		i.backlog.release(unenrolled.payer, s.Encoded)
+		f.backlog.release(unenrolled.payer, s.Encoded)
 		unenrolled.payer = payer
 	}
 	return nil
@@ -142,17 +142,17 @@ func takeTicket(popped *admission.Ticket[*submission]) *submission {
 	return s
 }
 
-func (i *Intake) releaseTickets(s *submission, isUseful bool) {
+func (f *Frontend) releaseTickets(s *submission, isUseful bool) {
 	for _, ticket := range s.tickets {
 		if isUseful || !ticket.IsInFlight() || ticket.GetPayer().Relay == "" {
 			ticket.Release(isUseful)
 			continue
 		}
 		ticket.Value = nil
-		i.Scheduler.After(relayedRefusalDelay, func() {
+		f.Scheduler.After(relayedRefusalDelay, func() {
 			ticket.Release(false)
-			i.admitting.Request(i.Scheduler, i.startAdmission)
-			i.forwarding.Request(i.Scheduler, i.fillWindow)
+			f.admitting.Request(f.Scheduler, f.startAdmission)
+			f.forwarding.Request(f.Scheduler, f.fillWindow)
 		})
 	}
 	s.queue, s.tickets = nil, s.tickets[:0]
@@ -170,11 +170,11 @@ func (s *submission) isDroppable() bool {
 }
 
 // dropSubmission ends an abandoned submission. Other replicas may commit its request.
-func (i *Intake) dropSubmission(s *submission) {
+func (f *Frontend) dropSubmission(s *submission) {
 	for _, ticket := range s.tickets {
 		ticket.Abandon()
 	}
 	s.tickets = nil
-	i.counters.DroppedCount++
-	i.finishSubmission(s, nil)
+	f.counters.DroppedCount++
+	f.finishSubmission(s, nil)
 }

@@ -24,11 +24,11 @@ const (
 	newInstanceDeadline = 10 * time.Second
 )
 
-func (i *Intake) startAdmission() {
-	for i.jobCount < maxAdmissionJobs {
+func (f *Frontend) startAdmission() {
+	for f.jobCount < maxAdmissionJobs {
 		var chunk []*submission
 		for len(chunk) < ordering.VerificationChunk {
-			s := popSubmission(&i.arrivals)
+			s := popSubmission(&f.arrivals)
 			if s == nil {
 				break
 			}
@@ -37,18 +37,18 @@ func (i *Intake) startAdmission() {
 		if len(chunk) == 0 {
 			return
 		}
-		i.jobCount++
-		i.examineArrivals(chunk, func() {
-			i.jobCount--
-			i.startAdmission()
+		f.jobCount++
+		f.examineArrivals(chunk, func() {
+			f.jobCount--
+			f.startAdmission()
 		})
 	}
 }
 
 // examineArrivals queues the submissions of chunk. It checks at once those whose account or queue depends on the result.
-func (i *Intake) examineArrivals(chunk []*submission, done func()) {
-	if !i.hasBacklog() {
-		i.checkSubmissions(chunk, done)
+func (f *Frontend) examineArrivals(chunk []*submission, done func()) {
+	if !f.hasBacklog() {
+		f.checkSubmissions(chunk, done)
 		return
 	}
 	var undeferred, deferred []*submission
@@ -59,8 +59,8 @@ func (i *Intake) examineArrivals(chunk []*submission, done func()) {
 			deferred = append(deferred, s)
 		}
 	}
-	view, sweepStart := i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
-	i.Scheduler.Go(sched.Urgent, func() {
+	view, sweepStart := f.Executor.GetView(), f.joinSweep(f.Scheduler.Now())
+	f.Scheduler.Go(sched.Urgent, func() {
 		deferred = slices.DeleteFunc(deferred, func(s *submission) bool {
 			request, err := schema.ParseRequest(s.Encoded)
 			if err != nil || request.Operation.Priority() == schema.PriorityControl {
@@ -72,10 +72,10 @@ func (i *Intake) examineArrivals(chunk []*submission, done func()) {
 		})
 	}, func() {
 		for _, s := range deferred {
-			i.queueSubmission(s)
+			f.queueSubmission(s)
 		}
-		if i.fillWindow(); len(undeferred) > 0 {
-			i.checkSubmissions(undeferred, done)
+		if f.fillWindow(); len(undeferred) > 0 {
+			f.checkSubmissions(undeferred, done)
 		} else {
 			done()
 		}
@@ -83,30 +83,30 @@ func (i *Intake) examineArrivals(chunk []*submission, done func()) {
 }
 
 // checkSubmissions verifies submissions and runs them against the state, off the loop, and passes on those that are valid.
-func (i *Intake) checkSubmissions(chunk []*submission, done func()) {
-	genesis, view, sweepStart := i.GetChain().GenesisHash(), i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
+func (f *Frontend) checkSubmissions(chunk []*submission, done func()) {
+	genesis, view, sweepStart := f.GetChain().GenesisHash(), f.Executor.GetView(), f.joinSweep(f.Scheduler.Now())
 	var refusals []*schema.Refusal
-	i.Scheduler.Go(sched.Urgent, func() {
+	f.Scheduler.Go(sched.Urgent, func() {
 		encoded := make([][]byte, len(chunk))
 		for j, s := range chunk {
 			encoded[j] = s.Encoded
 		}
-		for j, verified := range i.signatures.VerifyRequests(genesis, encoded) {
+		for j, verified := range f.signatures.VerifyRequests(genesis, encoded) {
 			chunk[j].Verified = verified
 		}
 		refusals = checkAgainstView(view, chunk, sweepStart)
 	}, func() {
 		for j, s := range chunk {
 			if s.needsCurrentView(refusals[j]) {
-				i.releaseTickets(s, false)
-				i.unconfirmed = append(i.unconfirmed, s)
+				f.releaseTickets(s, false)
+				f.unconfirmed = append(f.unconfirmed, s)
 			} else {
-				i.admitSubmission(s, refusals[j])
+				f.admitSubmission(s, refusals[j])
 			}
 		}
-		i.confirmRefusals()
+		f.confirmRefusals()
 		done()
-		i.fillWindow()
+		f.fillWindow()
 	})
 }
 
@@ -145,33 +145,33 @@ func computeUrgency(view *state.View, operation schema.Operation) time.Duration 
 }
 
 // admitSubmission takes the result of the checks. A submission that has already had its turn enters the window.
-func (i *Intake) admitSubmission(s *submission, refusal *schema.Refusal) {
+func (f *Frontend) admitSubmission(s *submission, refusal *schema.Refusal) {
 	if refusal == nil && !s.IsControl() {
-		refusal = i.CheckServing()
+		refusal = f.CheckServing()
 	}
 	if refusal == nil {
-		refusal = i.chargeAuthor(s)
+		refusal = f.chargeAuthor(s)
 	}
 	s.admitted = refusal == nil
 	switch {
 	case refusal != nil:
-		i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
+		f.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
 	case s.waiters[0].client == nil || s.wasQueued && len(s.tickets) > 0 && !s.isDroppable():
-		i.moveToWindow(s)
+		f.moveToWindow(s)
 	default:
-		i.queueSubmission(s)
+		f.queueSubmission(s)
 	}
 }
 
 // queueSubmission moves a submission whose order is set to its queue, unless it is no longer needed.
-func (i *Intake) queueSubmission(s *submission) {
-	if i.releaseTickets(s, !s.isDroppable()); s.isDroppable() {
-		i.dropSubmission(s)
+func (f *Frontend) queueSubmission(s *submission) {
+	if f.releaseTickets(s, !s.isDroppable()); s.isDroppable() {
+		f.dropSubmission(s)
 		return
 	}
-	s.queue, s.wasQueued = &i.queue, true
+	s.queue, s.wasQueued = &f.queue, true
 	if s.priority == schema.PriorityControl {
-		s.queue = &i.controlQueue
+		s.queue = &f.controlQueue
 	}
 	for _, w := range s.waiters {
 		s.pushTicket(w.payer)

@@ -17,8 +17,8 @@ const maxUnenrolledSubmissions = 1024
 
 // A Client holds the submissions of one connection.
 type Client struct {
-	intake *Intake
-	key    schema.PublicKey
+	frontend *Frontend
+	key      schema.PublicKey
 	// payer is that of the connection's own calls in the state of payerSlot. Its Relay is set if key is a granted relay's.
 	payer     admission.Payer
 	payerSlot uint64
@@ -28,8 +28,8 @@ type Client struct {
 }
 
 // NewClient returns the Client of a connection that has proved key, which is zero if it is anonymous.
-func (i *Intake) NewClient(key schema.PublicKey) *Client {
-	return &Client{intake: i, key: key, awaited: map[uint64]*waiter{}}
+func (f *Frontend) NewClient(key schema.PublicKey) *Client {
+	return &Client{frontend: f, key: key, awaited: map[uint64]*waiter{}}
 }
 
 // Cancel suppresses the reply to the call id, and drops its request if that is queued and no longer needed.
@@ -37,8 +37,8 @@ func (c *Client) Cancel(id uint64) {
 	if w := c.awaited[id]; w != nil {
 		delete(c.awaited, id)
 		w.isCancelled = true
-		if s := w.submission; s.queue == &c.intake.queue && s.isDroppable() {
-			c.intake.dropSubmission(s)
+		if s := w.submission; s.queue == &c.frontend.queue && s.isDroppable() {
+			c.frontend.dropSubmission(s)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func (c *Client) Close() {
 
 // getPayer follows the state, since a host enrols, is revoked or loses its grant on an open connection.
 func (c *Client) getPayer() admission.Payer {
-	if view := c.intake.Executor.GetView(); c.payer.Account == "" || c.payerSlot != view.Seal().Slot {
+	if view := c.frontend.Executor.GetView(); c.payer.Account == "" || c.payerSlot != view.Seal().Slot {
 		c.payer, c.payerSlot = admission.Payer{Account: getCallerAccount(view, c.key)}, view.Seal().Slot
 		if _, isRelay := view.FindRelay(c.key); isRelay {
 			c.payer.Relay = c.payer.Account
@@ -85,7 +85,7 @@ func (c *Client) Submit(id uint64, encoded []byte, reply func(protocol.Message))
 
 // Hedge is Submit for a protocol.Hedge.
 func (c *Client) Hedge(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
-	if refusal := c.intake.checkHedge(); refusal != nil {
+	if refusal := c.frontend.checkHedge(); refusal != nil {
 		return refusal
 	}
 	return c.Submit(id, encoded, reply)
@@ -94,26 +94,26 @@ func (c *Client) Hedge(id uint64, encoded []byte, reply func(protocol.Message)) 
 // SubmitRelayed is Submit or Hedge with signed permanent refusals. Only a granted relay selects the account.
 func (c *Client) SubmitRelayed(id uint64, call *protocol.RelayedSubmit, reply func(protocol.Message)) *schema.Refusal {
 	if call.IsHedge {
-		if refusal := c.intake.checkHedge(); refusal != nil {
+		if refusal := c.frontend.checkHedge(); refusal != nil {
 			return refusal
 		}
 	}
 	w := &waiter{client: c, payer: c.getPayer(), key: c.key, callID: id, relayed: call, reply: reply}
 	if w.payer.Relay != "" {
-		w.payer.Account, w.key = getCallerAccount(c.intake.Executor.GetView(), call.Host), call.Host
+		w.payer.Account, w.key = getCallerAccount(c.frontend.Executor.GetView(), call.Host), call.Host
 	}
 	return c.startCall(call.Request, w)
 }
 
 func (c *Client) startCall(encoded []byte, w *waiter) *schema.Refusal {
-	if refusal := c.intake.CheckQuorum(); refusal != nil {
+	if refusal := c.frontend.CheckQuorum(); refusal != nil {
 		return refusal
 	}
 	if c.payer.Account == unenrolledAccount && c.submissionCount >= maxUnenrolledSubmissions {
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "the connection has %d unanswered requests", c.submissionCount)
 	}
 	c.Cancel(w.callID) // A call replaces one with the same ID.
-	if refusal := c.intake.submitRequest(encoded, w); refusal != nil {
+	if refusal := c.frontend.submitRequest(encoded, w); refusal != nil {
 		return refusal
 	}
 	c.submissionCount++
@@ -134,7 +134,7 @@ func (c *Client) finishCall(w *waiter, reply protocol.Message) {
 		w.reply(reply)
 		return
 	}
-	i := c.intake
-	genesis, self, key := i.GetChain().GenesisHash(), i.Peers.GetSelf(), i.Keys.Signing
-	i.Scheduler.Go(sched.Urgent, func() { reply = protocol.SignRefusal(genesis, self, key, w.relayed, &refused.Refusal) }, func() { w.reply(reply) })
+	f := c.frontend
+	genesis, self, key := f.GetChain().GenesisHash(), f.Peers.GetSelf(), f.Keys.Signing
+	f.Scheduler.Go(sched.Urgent, func() { reply = protocol.SignRefusal(genesis, self, key, w.relayed, &refused.Refusal) }, func() { w.reply(reply) })
 }

@@ -19,27 +19,27 @@ func (s *submission) needsCurrentView(refusal *schema.Refusal) bool {
 }
 
 // confirmRefusals checks the unconfirmed submissions again, once a quorum has confirmed the view. All share one ConfirmHead.
-func (i *Intake) confirmRefusals() {
-	if len(i.confirming) > 0 || len(i.unconfirmed) == 0 {
+func (f *Frontend) confirmRefusals() {
+	if len(f.confirming) > 0 || len(f.unconfirmed) == 0 {
 		return
 	}
-	submissions := i.unconfirmed
-	i.unconfirmed, i.confirming = nil, submissions
+	submissions := f.unconfirmed
+	f.unconfirmed, f.confirming = nil, submissions
 	admitSubmissions := func(refusals []*schema.Refusal) {
-		i.confirming = nil
+		f.confirming = nil
 		for j, s := range submissions {
-			i.admitSubmission(s, refusals[j])
+			f.admitSubmission(s, refusals[j])
 		}
-		i.confirmRefusals()
-		i.fillWindow()
+		f.confirmRefusals()
+		f.fillWindow()
 	}
-	i.ConfirmHead(func(refusal *schema.Refusal) {
+	f.ConfirmHead(func(refusal *schema.Refusal) {
 		if refusal != nil {
 			admitSubmissions(slices.Repeat([]*schema.Refusal{refusal}, len(submissions)))
 			return
 		}
-		view, sweepStart := i.Executor.GetView(), i.joinSweep(i.Scheduler.Now())
+		view, sweepStart := f.Executor.GetView(), f.joinSweep(f.Scheduler.Now())
 		var refusals []*schema.Refusal
-		i.Scheduler.Go(sched.Urgent, func() { refusals = checkAgainstView(view, submissions, sweepStart) }, func() { admitSubmissions(refusals) })
+		f.Scheduler.Go(sched.Urgent, func() { refusals = checkAgainstView(view, submissions, sweepStart) }, func() { admitSubmissions(refusals) })
 	})
 }

@@ -20,15 +20,15 @@ func (c *earlyTargetCounter) SignEarly(targets []issuer.Target) { c.count += len
 func TestStalledRequestsAreSignedEarlyOnlyAtALightLoad(t *testing.T) {
 	for requestCount, expected := range map[int]int{minLightLoad - 1: minLightLoad, minLightLoad: 0} {
 		f, counter := newFixture(t), new(earlyTargetCounter)
-		f.intake.Signer = counter
-		batch := &ordering.Batch{Slot: f.intake.Executor.GetSlot() + 1}
+		f.frontend.Signer = counter
+		batch := &ordering.Batch{Slot: f.frontend.Executor.GetSlot() + 1}
 		for number := range requestCount {
-			s := f.intake.addWaiter([]byte{byte(number)}, &waiter{})
+			s := f.frontend.addWaiter([]byte{byte(number)}, &waiter{})
 			s.inWindow, s.Verified.Request = true, &schema.Request{Operation: new(schema.Issue)}
 			batch.Digests = append(batch.Digests, s.Digest)
 		}
 		f.Clock.RunFor(time.Second)
-		f.intake.ObserveProposal(batch)
+		f.frontend.ObserveProposal(batch)
 		if counter.count != expected {
 			t.Errorf("%d requests gave %d early targets, expected %d", requestCount, counter.count, expected)
 		}

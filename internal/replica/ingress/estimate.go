@@ -61,26 +61,26 @@ func (e *waitEstimator) estimateWait(now time.Duration, backlog int) time.Durati
 
 // countLoad returns the number of unanswered requests. Like hasBacklog, it omits those that wait behind
 // their own account's limit, since they delay nobody else.
-func (i *Intake) countLoad() int {
-	refusedCount := len(i.unconfirmed) + len(i.confirming)
-	return max(0, len(i.submissions)-refusedCount-i.arrivals.CountThrottled()-i.controlQueue.CountThrottled()-i.queue.CountThrottled())
+func (f *Frontend) countLoad() int {
+	refusedCount := len(f.unconfirmed) + len(f.confirming)
+	return max(0, len(f.submissions)-refusedCount-f.arrivals.CountThrottled()-f.controlQueue.CountThrottled()-f.queue.CountThrottled())
 }
 
-func (i *Intake) hasBacklog() bool { return i.queue.Len() > i.queue.CountThrottled() }
+func (f *Frontend) hasBacklog() bool { return f.queue.Len() > f.queue.CountThrottled() }
 
 // IsBusy reports whether background work would delay requests: here, or at the peers for which this
 // replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
-func (i *Intake) IsBusy() bool {
-	return i.hasBacklog() || i.EstimateWait() >= minBusyWait
+func (f *Frontend) IsBusy() bool {
+	return f.hasBacklog() || f.EstimateWait() >= minBusyWait
 }
 
 // EstimateWait also considers the peers. All replicas share the signing, so in a busy cluster one
 // with a short queue has no capacity to spare.
-func (i *Intake) EstimateWait() time.Duration {
-	return max(i.EstimateOwnWait(), i.Peers.GetCommonWait())
+func (f *Frontend) EstimateWait() time.Duration {
+	return max(f.EstimateOwnWait(), f.Peers.GetCommonWait())
 }
 
 // EstimateOwnWait considers this replica's backlog alone.
-func (i *Intake) EstimateOwnWait() time.Duration {
-	return i.estimator.estimateWait(i.Scheduler.Now(), i.countLoad())
+func (f *Frontend) EstimateOwnWait() time.Duration {
+	return f.estimator.estimateWait(f.Scheduler.Now(), f.countLoad())
 }

@@ -20,32 +20,32 @@ const (
 )
 
 // countInTransit returns how many requests distance keeps in progress at lightRequestsPerSecond.
-func (i *Intake) countInTransit() int {
-	return int(i.getNetworkTime() * lightRequestsPerSecond / time.Second)
+func (f *Frontend) countInTransit() int {
+	return int(f.getNetworkTime() * lightRequestsPerSecond / time.Second)
 }
 
 // getNetworkTime returns the part of a request's latency that is due to distance.
-func (i *Intake) getNetworkTime() time.Duration {
-	return roundTripsPerRequest * min(i.GetRoundTrip(), maxCountedRoundTrip)
+func (f *Frontend) getNetworkTime() time.Duration {
+	return roundTripsPerRequest * min(f.GetRoundTrip(), maxCountedRoundTrip)
 }
 
 // isLoadLight reports whether this replica takes hedges and signs early. Distance explains no request outside the window.
-func (i *Intake) isLoadLight() bool {
-	return i.countLoad()-min(i.windowRequests, i.countInTransit()) < minLightLoad
+func (f *Frontend) isLoadLight() bool {
+	return f.countLoad()-min(f.windowRequests, f.countInTransit()) < minLightLoad
 }
 
 // CountQueued returns the number of requests that lengthen the deadline of the leader monitor. Beyond minLightLoad,
 // half of countInTransit waits for no processor.
-func (i *Intake) CountQueued() int {
-	load := i.countLoad()
-	return min(max(load-min(i.windowRequests, i.countInTransit()/2), min(load, minLightLoad)), maxCountedLoad)
+func (f *Frontend) CountQueued() int {
+	load := f.countLoad()
+	return min(max(load-min(f.windowRequests, f.countInTransit()/2), min(load, minLightLoad)), maxCountedLoad)
 }
 
 // checkHedge declines an optional request, except at a light load. The load is that of this replica's own
 // queue, which no other member controls. See journal/calling-policy.md.
-func (i *Intake) checkHedge() *schema.Refusal {
-	if !i.isLoadLight() {
-		return protocol.RefuseFor(i.EstimateOwnWait()/4, schema.Overloaded, "%s takes no hedge with %d requests in progress", i.Name, i.countLoad())
+func (f *Frontend) checkHedge() *schema.Refusal {
+	if !f.isLoadLight() {
+		return protocol.RefuseFor(f.EstimateOwnWait()/4, schema.Overloaded, "%s takes no hedge with %d requests in progress", f.Name, f.countLoad())
 	}
 	return nil
 }

@@ -11,14 +11,14 @@ func TestDistanceRaisesTheLightLoadAndNotTheLeadersDeadline(t *testing.T) {
 	for index := range 400 {
 		f.submitRequest(fmt.Append(nil, index))
 	}
-	f.intake.windowRequests = 390
+	f.frontend.windowRequests = 390
 	for _, step := range []struct {
 		roundTrip           time.Duration
 		isLight             bool
 		expectedQueuedCount int
 	}{{0, false, 400}, {20 * time.Millisecond, false, 280}, {70 * time.Millisecond, true, minLightLoad}} {
 		f.roundTrip = step.roundTrip
-		if isLight, count := f.intake.checkHedge() == nil, f.intake.CountQueued(); isLight != step.isLight || count != step.expectedQueuedCount {
+		if isLight, count := f.frontend.checkHedge() == nil, f.frontend.CountQueued(); isLight != step.isLight || count != step.expectedQueuedCount {
 			t.Errorf("with a round trip of %v, a hedge is taken: %t, and %d requests count as queued; expected %t and %d",
 				step.roundTrip, isLight, count, step.isLight, step.expectedQueuedCount)
 		}

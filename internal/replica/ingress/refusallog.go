@@ -31,18 +31,18 @@ func (l *refusalLog) admitLine(now time.Duration, signer schema.PublicKey) bool 
 }
 
 // reportRefusal is for a validly signed request of a known key. It logs one that exceeds its authority.
-func (i *Intake) reportRefusal(request *state.VerifiedRequest, refusal *schema.Refusal) {
+func (f *Frontend) reportRefusal(request *state.VerifiedRequest, refusal *schema.Refusal) {
 	if request.Request == nil || request.Refusal != nil {
 		return
 	}
-	signer := i.Executor.GetView().GetKeyOwner(request.Author)
+	signer := f.Executor.GetView().GetKeyOwner(request.Author)
 	if signer == "" {
 		return
 	}
-	if !i.Executor.GetView().IsMemberKey(request.Author) { // Members race each other to submit the same steps.
-		i.OnRefused(signer, request.Operation, refusal)
+	if !f.Executor.GetView().IsMemberKey(request.Author) { // Members race each other to submit the same steps.
+		f.OnRefused(signer, request.Operation, refusal)
 	}
-	if refusal.Code == schema.Unauthorized && i.refusalLog.admitLine(i.Scheduler.Now(), request.Author) {
-		i.Logger.Warn("refused an unauthorized request", "signer", signer, "operation", fmt.Sprintf("%T", request.Operation), "reason", refusal.Reason)
+	if refusal.Code == schema.Unauthorized && f.refusalLog.admitLine(f.Scheduler.Now(), request.Author) {
+		f.Logger.Warn("refused an unauthorized request", "signer", signer, "operation", fmt.Sprintf("%T", request.Operation), "reason", refusal.Reason)
 	}
 }

@@ -31,7 +31,7 @@ func newRelayFixture(t *testing.T) *fixture {
 	log.Execute(enrolments...)
 	log.Publish()
 	f.Stored.Batches = f.ReplaySource()
-	f.initIntake()
+	f.initFrontend()
 	return f
 }
 
@@ -53,7 +53,7 @@ func TestRelayedRefusalIsSignedForOneCallAndOneEncoding(t *testing.T) {
 	member, genesis := &f.GetChain().Latest().Members[0], f.GetChain().GenesisHash()
 	for _, relay := range []string{"relay-0", "unknown relay"} {
 		f.replies = nil
-		call := f.submitRelayed(f.intake.NewClient(getKey(relay)), 1, "unknown", f.signRegister("unknown", 0))
+		call := f.submitRelayed(f.frontend.NewClient(getKey(relay)), 1, "unknown", f.signRegister("unknown", 0))
 		f.Clock.RunFor(time.Millisecond)
 		signed, isSigned := f.replies[0].(*protocol.SignedRefusal)
 		if !isSigned || signed.Refusal.Code != schema.Unauthorized || !signed.IsSignedBy(member, genesis, call) {
@@ -77,7 +77,7 @@ func TestOnlyAGrantedRelaySelectsTheAccount(t *testing.T) {
 		{"relay-0", "unknown", admission.Payer{Relay: "host relay-0", Account: unenrolledAccount}},
 		{"host-0", "host-1", admission.Payer{Account: "host host-0"}},
 	} {
-		client := f.intake.NewClient(getKey(step.caller))
+		client := f.frontend.NewClient(getKey(step.caller))
 		f.submitRelayed(client, 1, step.host, f.signRegister("host-1", index))
 		if payer := client.awaited[1].payer; payer != step.expected {
 			t.Errorf("%s pays for %s as %+v, expected %+v", step.caller, step.host, payer, step.expected)
@@ -91,23 +91,23 @@ func TestInvalidRequestsSlowOnlyTheirHostOrRelay(t *testing.T) {
 		honestRelay string
 	}{"one hostile host": {1, "relay-0"}, "a relay that names many hosts": {199, "relay-1"}} {
 		f := newRelayFixture(t)
-		relay := f.intake.NewClient(getKey("relay-0"))
+		relay := f.frontend.NewClient(getKey("relay-0"))
 		for index := range 5000 {
 			f.submitRelayed(relay, uint64(index), fmt.Sprint("host-", index%test.hostCount), fmt.Append(nil, index))
 		}
 		f.Clock.RunFor(time.Second)
-		f.submitRelayed(f.intake.NewClient(getKey(test.honestRelay)), 1, "host-199", f.signRegister("host-199", 0))
+		f.submitRelayed(f.frontend.NewClient(getKey(test.honestRelay)), 1, "host-199", f.signRegister("host-199", 0))
 		f.Clock.RunFor(time.Millisecond)
-		if len(f.forwarded) != 1 || len(f.replies) > 400 || f.intake.checkHedge() != nil {
+		if len(f.forwarded) != 1 || len(f.replies) > 400 || f.frontend.checkHedge() != nil {
 			t.Errorf("%s: %d valid requests were forwarded and %d invalid ones examined in 1s, and a hedge gets %v; expected 1, at most 400 and no refusal",
-				name, len(f.forwarded), len(f.replies), f.intake.checkHedge())
+				name, len(f.forwarded), len(f.replies), f.frontend.checkHedge())
 		}
 	}
 }
 
 func TestBacklogLeavesRoomForOtherHostsAndRelays(t *testing.T) {
 	f, request := newFixture(t), make([]byte, schema.MaxRequestLength)
-	b := &f.intake.backlog
+	b := &f.frontend.backlog
 	for index := range 100 {
 		for b.reserve(admission.Payer{Relay: "flooding", Account: admission.Account(fmt.Sprint(index))}, request) {
 		}
@@ -122,8 +122,8 @@ func TestBacklogLeavesRoomForOtherHostsAndRelays(t *testing.T) {
 
 func TestQueuedRequestIsDroppedOnlyWithItsLastCallerAndNeverARemoval(t *testing.T) {
 	f := newRelayFixture(t)
-	f.intake.windowRequests = f.intake.windowLimit.Get(0) + interactiveReserve
-	first, second := f.intake.NewClient(getKey("relay-0")), f.intake.NewClient(getKey("relay-1"))
+	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) + interactiveReserve
+	first, second := f.frontend.NewClient(getKey("relay-0")), f.frontend.NewClient(getKey("relay-1"))
 	shared := f.signRegister("host-0", 0)
 	removal := f.Source.Sign("host-1", &schema.Deregister{Name: schema.InstanceName{Service: "web", Instance: "stopped"}}).Marshal()
 	f.submitRelayed(second, 1, "host-0", shared)
@@ -132,21 +132,21 @@ func TestQueuedRequestIsDroppedOnlyWithItsLastCallerAndNeverARemoval(t *testing.
 	}
 	f.Clock.RunFor(time.Millisecond)
 	first.Close()
-	if count := f.intake.CountUnanswered(); count != 2 || f.intake.GetCounters().DroppedCount != 1 {
+	if count := f.frontend.CountUnanswered(); count != 2 || f.frontend.GetCounters().DroppedCount != 1 {
 		t.Errorf("%d requests remain after the first relay has gone, expected 2", count)
 	}
 	second.Cancel(1)
-	f.intake.windowRequests = 0
-	f.intake.fillWindow()
-	if len(f.forwarded) != 1 || string(f.forwarded[0].Encoded) != string(removal) || f.intake.CountUnanswered() != 1 {
+	f.frontend.windowRequests = 0
+	f.frontend.fillWindow()
+	if len(f.forwarded) != 1 || string(f.forwarded[0].Encoded) != string(removal) || f.frontend.CountUnanswered() != 1 {
 		t.Errorf("%d requests were forwarded, expected only the removal", len(f.forwarded))
 	}
 }
 
 func TestRequestBehindABacklogIsCheckedOnlyWhenItLeavesTheQueue(t *testing.T) {
 	f := newRelayFixture(t)
-	f.intake.windowRequests = f.intake.windowLimit.Get(0) + interactiveReserve
-	relay := f.intake.NewClient(getKey("relay-0"))
+	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) + interactiveReserve
+	relay := f.frontend.NewClient(getKey("relay-0"))
 	f.submitRelayed(relay, 0, "host-0", f.signRegister("host-0", 0))
 	f.Clock.RunFor(time.Millisecond)
 	forged := f.signRegister("host-1", 0)
@@ -157,10 +157,10 @@ func TestRequestBehindABacklogIsCheckedOnlyWhenItLeavesTheQueue(t *testing.T) {
 	if len(f.replies) != 0 || relay.awaited[2].submission.Verified.Request != nil {
 		t.Fatalf("a queued request was checked, and the replies are %v", f.replies)
 	}
-	f.intake.windowRequests = f.intake.windowLimit.Get(0) // Hosts with one request use the reserve.
-	f.intake.fillWindow()
+	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) // Hosts with one request use the reserve.
+	f.frontend.fillWindow()
 	f.Clock.RunFor(time.Millisecond)
-	if len(f.forwarded) != 2 || len(f.replies) != 1 || f.intake.checkingCount+f.intake.checkingBytes != 0 {
+	if len(f.forwarded) != 2 || len(f.replies) != 1 || f.frontend.checkingCount+f.frontend.checkingBytes != 0 {
 		t.Errorf("%d requests were forwarded and %d refused, expected 2 and 1", len(f.forwarded), len(f.replies))
 	}
 }

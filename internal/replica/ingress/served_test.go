@@ -27,20 +27,20 @@ func TestOnlyTheAuthorsFirstReplayIsNoWaste(t *testing.T) {
 	f.Source.Execute(own, foreign)
 	head := f.Source.Publish()
 	f.Stored.Batches = f.ReplaySource()
-	f.initIntake()
+	f.initFrontend()
 	for index, step := range []struct {
 		request *schema.Request
 		key     schema.PublicKey
 		isWaste bool
 	}{{own, own.Author, false}, {own, own.Author, true}, {foreign, schema.PublicKey{1}, true}} {
-		if refusal := f.intake.NewClient(step.key).Submit(1, step.request.Marshal(), func(protocol.Message) {}); refusal != nil {
+		if refusal := f.frontend.NewClient(step.key).Submit(1, step.request.Marshal(), func(protocol.Message) {}); refusal != nil {
 			t.Fatal(refusal)
 		}
 		f.Clock.RunFor(time.Millisecond)
-		if isWaste := f.intake.completion.awaitingHead[0].isReplay; isWaste != step.isWaste {
+		if isWaste := f.frontend.completion.awaitingHead[0].isReplay; isWaste != step.isWaste {
 			t.Errorf("replay %d is waste: %v, expected %v", index, isWaste, step.isWaste)
 		}
-		f.intake.ObserveCommit(head)
+		f.frontend.ObserveCommit(head)
 		f.Clock.RunFor(time.Millisecond)
 	}
 }

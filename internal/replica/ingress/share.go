@@ -15,12 +15,12 @@ const (
 
 // computeMaxUnexecuted returns this replica's share in proportion to its backlog, so that unequal backlogs
 // end together. See journal/burst-roofline.md.
-func (i *Intake) computeMaxUnexecuted(ownLoad int) int {
+func (f *Frontend) computeMaxUnexecuted(ownLoad int) int {
 	peerLoads := make([]int64, 0, schema.MaxMembers)
-	for _, other := range i.Peers.ListResponsiveMembers() {
+	for _, other := range f.Peers.ListResponsiveMembers() {
 		peerLoads = append(peerLoads, other.Announced.Load)
 	}
-	membership := i.GetChain().Latest()
+	membership := f.GetChain().Latest()
 	return computeShare(int64(ownLoad), peerLoads, len(membership.Members), membership.MaxFaulty())
 }
 

@@ -21,7 +21,7 @@ func TestUnexecutedShareFollowsTheBacklogsAndHasAFloor(t *testing.T) {
 		for index, other := range f.Peers.List() {
 			other.Announced.Load = test.peerLoads[index]
 		}
-		if share := f.intake.computeMaxUnexecuted(20000); share != test.expected {
+		if share := f.frontend.computeMaxUnexecuted(20000); share != test.expected {
 			t.Errorf("%s: share is %d, expected %d", name, share, test.expected)
 		}
 	}

@@ -15,11 +15,11 @@ import (
 const maxSweepAge = newInstanceDeadline
 
 // joinSweep returns the start of the sweep for requests that are admitted now.
-func (i *Intake) joinSweep(now time.Duration) time.Duration {
-	if !i.hasBacklog() || now-i.sweepStart > maxSweepAge {
-		i.sweepStart = now
+func (f *Frontend) joinSweep(now time.Duration) time.Duration {
+	if !f.hasBacklog() || now-f.sweepStart > maxSweepAge {
+		f.sweepStart = now
 	}
-	return i.sweepStart
+	return f.sweepStart
 }
 
 // computeSweepOffset returns up to a millisecond, in the order of the operation's service in the name trie.

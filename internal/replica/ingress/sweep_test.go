@@ -20,8 +20,8 @@ func TestBacklogLeavesInTheOrderOfTheNameTrieAndOlderSweepsFirst(t *testing.T) {
 		f.CommitEnrolment(fmt.Sprint("host-", host))
 	}
 	f.Stored.Batches = f.ReplaySource()
-	f.initIntake()
-	f.intake.windowRequests = f.intake.windowLimit.Get(0) + interactiveReserve
+	f.initFrontend()
+	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) + interactiveReserve
 	for step, delay := range []time.Duration{time.Second, maxSweepAge, time.Second, time.Second} {
 		for host := range hostCount {
 			issue := audittest.NewIssue(fmt.Sprintf("s%d-%d", step/2, step*hostCount+host), "i", "")
@@ -29,8 +29,8 @@ func TestBacklogLeavesInTheOrderOfTheNameTrieAndOlderSweepsFirst(t *testing.T) {
 		}
 		f.Clock.RunFor(delay)
 	}
-	f.intake.windowRequests = 0
-	f.intake.fillWindow()
+	f.frontend.windowRequests = 0
+	f.frontend.fillWindow()
 	if len(f.forwarded) != 4*hostCount {
 		t.Fatalf("%d requests were forwarded, expected %d", len(f.forwarded), 4*hostCount)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// The window is the part of the intake's backlog that has been forwarded to the leader and not yet answered.
+// The window is the part of the frontend's backlog that has been forwarded to the leader and not yet answered.
 
 // maxControlInFlight leaves part of the watch quota for the replica's own requests.
 const maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
@@ -21,79 +21,79 @@ const maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
 const interactiveReserve = 16
 
 // fillWindow fills the windows from the queues.
-func (i *Intake) fillWindow() {
-	for len(i.control) < maxControlInFlight {
-		s := popSubmission(&i.controlQueue)
+func (f *Frontend) fillWindow() {
+	for len(f.control) < maxControlInFlight {
+		s := popSubmission(&f.controlQueue)
 		if s == nil {
 			break
 		}
-		i.moveToWindow(s)
+		f.moveToWindow(s)
 	}
 	var unchecked []*submission
-	maxUnexecuted, windowLimit := min(i.computeMaxUnexecuted(i.countLoad())+i.countInTransit(), admission.WindowRequests), i.windowLimit.Get(i.Scheduler.Now())
-	for i.unexecutedBytes+i.checkingBytes < admission.WindowBytes && len(i.forwarded)+i.checkingCount < maxUnexecuted {
-		s := i.popForWindow(windowLimit - i.windowRequests - i.checkingCount)
+	maxUnexecuted, windowLimit := min(f.computeMaxUnexecuted(f.countLoad())+f.countInTransit(), admission.WindowRequests), f.windowLimit.Get(f.Scheduler.Now())
+	for f.unexecutedBytes+f.checkingBytes < admission.WindowBytes && len(f.forwarded)+f.checkingCount < maxUnexecuted {
+		s := f.popForWindow(windowLimit - f.windowRequests - f.checkingCount)
 		if s == nil {
 			break
 		}
 		if s.admitted {
-			i.moveToWindow(s)
+			f.moveToWindow(s)
 		} else {
-			unchecked, i.checkingCount, i.checkingBytes = append(unchecked, s), i.checkingCount+1, i.checkingBytes+len(s.Encoded)
+			unchecked, f.checkingCount, f.checkingBytes = append(unchecked, s), f.checkingCount+1, f.checkingBytes+len(s.Encoded)
 		}
 	}
 	for chunk := range slices.Chunk(unchecked, ordering.VerificationChunk) {
-		i.checkSubmissions(chunk, func() {
+		f.checkSubmissions(chunk, func() {
 			for _, s := range chunk {
-				i.checkingCount, i.checkingBytes = i.checkingCount-1, i.checkingBytes-len(s.Encoded)
+				f.checkingCount, f.checkingBytes = f.checkingCount-1, f.checkingBytes-len(s.Encoded)
 			}
 		})
 	}
-	unsent := i.forwarded[len(i.forwarded)-i.unsentCount:]
-	i.unsentCount = 0
-	i.forwardAdded(unsent)
-	i.completion.flush()
+	unsent := f.forwarded[len(f.forwarded)-f.unsentCount:]
+	f.unsentCount = 0
+	f.forwardAdded(unsent)
+	f.completion.flush()
 }
 
 // popForWindow returns the next submission for a window with freeCount slots, or nil.
-func (i *Intake) popForWindow(freeCount int) *submission {
+func (f *Frontend) popForWindow(freeCount int) *submission {
 	switch {
 	case freeCount > 0:
-		return popSubmission(&i.queue)
+		return popSubmission(&f.queue)
 	case freeCount > -interactiveReserve:
-		return takeTicket(i.queue.PopInteractive())
+		return takeTicket(f.queue.PopInteractive())
 	default:
 		return nil
 	}
 }
 
 // moveToWindow moves a submission from its queue into its window.
-func (i *Intake) moveToWindow(s *submission) {
-	index, isLogged := i.Executor.GetView().FindRequest(&s.Verified)
+func (f *Frontend) moveToWindow(s *submission) {
+	index, isLogged := f.Executor.GetView().FindRequest(&s.Verified)
 	if isLogged && s.isAbandoned() {
-		i.dropSubmission(s)
+		f.dropSubmission(s)
 		return
 	}
-	s.inWindow, s.forwardedAt = true, i.Scheduler.Now()
-	i.windowRequests++
+	s.inWindow, s.forwardedAt = true, f.Scheduler.Now()
+	f.windowRequests++
 	switch {
 	case isLogged:
-		s.isReplay = !i.completion.isFailover(s, index)
-		i.completion.addExecuted(s, index)
+		s.isReplay = !f.completion.isFailover(s, index)
+		f.completion.addExecuted(s, index)
 	case s.IsControl():
-		i.control, i.unexecutedBytes = append(i.control, s), i.unexecutedBytes+len(s.Encoded)
-		i.sendToLeader([]*submission{s}, true)
+		f.control, f.unexecutedBytes = append(f.control, s), f.unexecutedBytes+len(s.Encoded)
+		f.sendToLeader([]*submission{s}, true)
 	default:
-		i.forwarded, i.unexecutedBytes = append(i.forwarded, s), i.unexecutedBytes+len(s.Encoded)
-		i.unsentCount++ // Each caller ends with fillWindow.
+		f.forwarded, f.unexecutedBytes = append(f.forwarded, s), f.unexecutedBytes+len(s.Encoded)
+		f.unsentCount++ // Each caller ends with fillWindow.
 	}
 }
 
 // ObserveProposal stops resending the requests of batch, and starts their signatures if the load allows.
-func (i *Intake) ObserveProposal(batch *ordering.Batch) {
+func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 	var positions []int
 	for position, digest := range batch.Digests {
-		if s := i.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
+		if s := f.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
 			s.slot = batch.Slot
 			if !s.IsControl() && !s.executed && s.isCertificate() {
 				positions = append(positions, position)
@@ -101,15 +101,15 @@ func (i *Intake) ObserveProposal(batch *ordering.Batch) {
 		}
 	}
 	// A signer that is asked early computes the group commitment, at twice the cost of checking it.
-	if len(positions) > 0 && i.isLoadLight() {
-		i.signEarly(batch, positions)
+	if len(positions) > 0 && f.isLoadLight() {
+		f.signEarly(batch, positions)
 	}
 }
 
 // signEarly asks for the signatures of the certificates at positions in a proposal, and of its
 // head, at the indexes that they get if the pipeline is decided and every request is accepted.
-func (i *Intake) signEarly(batch *ordering.Batch, positions []int) {
-	firstIndex, predictable := i.Executor.PredictFirstIndex(batch.Slot)
+func (f *Frontend) signEarly(batch *ordering.Batch, positions []int) {
+	firstIndex, predictable := f.Executor.PredictFirstIndex(batch.Slot)
 	if !predictable {
 		return
 	}
@@ -117,62 +117,62 @@ func (i *Intake) signEarly(batch *ordering.Batch, positions []int) {
 	for _, position := range positions {
 		targets = append(targets, issuer.Target{Kind: issuer.Certificate, Index: firstIndex + int64(position)})
 	}
-	i.Signer.SignEarly(targets)
+	f.Signer.SignEarly(targets)
 }
 
 // ObserveExecution takes the outcomes of a batch whose requests have the given digests.
-func (i *Intake) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) {
+func (f *Frontend) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) {
 	for j, digest := range digests {
-		s := i.submissions[digest]
+		s := f.submissions[digest]
 		if s == nil || !s.inWindow || s.executed {
 			continue
 		}
 		switch outcome := batch.Outcomes[j]; {
 		case outcome.Refusal != nil:
-			i.finishSubmission(s, &protocol.Refused{Refusal: *outcome.Refusal})
+			f.finishSubmission(s, &protocol.Refused{Refusal: *outcome.Refusal})
 		case s.isAbandoned(): // Nobody needs its signature.
 			s.executed = true
-			i.finishSubmission(s, nil)
+			f.finishSubmission(s, nil)
 		default:
-			i.completion.addExecuted(s, outcome.Index)
+			f.completion.addExecuted(s, outcome.Index)
 		}
 	}
-	i.removeExecuted()
-	i.completion.flushWithHead(batch.Tree.Size)
+	f.removeExecuted()
+	f.completion.flushWithHead(batch.Tree.Size)
 }
 
 // ObserveCommit continues the executed requests that head covers.
-func (i *Intake) ObserveCommit(head *schema.Head) { i.completion.observeCommit(head) }
+func (f *Frontend) ObserveCommit(head *schema.Head) { f.completion.observeCommit(head) }
 
 // ObserveReplay finds the window's requests in entries that were fetched and not executed here. Those
 // batches may also have refused a request, which must not be sent again once its author has had that answer from others.
-func (i *Intake) ObserveReplay() {
-	for _, s := range slices.Concat(i.forwarded, i.control) {
+func (f *Frontend) ObserveReplay() {
+	for _, s := range slices.Concat(f.forwarded, f.control) {
 		if s.isAbandoned() {
-			i.dropSubmission(s)
+			f.dropSubmission(s)
 		}
 	}
-	i.removeExecuted()
-	i.completeLogged(len(i.forwarded))
+	f.removeExecuted()
+	f.completeLogged(len(f.forwarded))
 }
 
 // completeLogged looks in the log for the control requests, and for the oldest maxCount others of the window.
-func (i *Intake) completeLogged(maxCount int) {
-	for _, s := range slices.Concat(i.forwarded[:min(len(i.forwarded), maxCount)], i.control) {
-		if index, logged := i.Executor.GetView().FindRequest(&s.Verified); logged {
-			i.completion.addExecuted(s, index)
+func (f *Frontend) completeLogged(maxCount int) {
+	for _, s := range slices.Concat(f.forwarded[:min(len(f.forwarded), maxCount)], f.control) {
+		if index, logged := f.Executor.GetView().FindRequest(&s.Verified); logged {
+			f.completion.addExecuted(s, index)
 		}
 	}
-	i.removeExecuted()
-	i.completion.flush()
+	f.removeExecuted()
+	f.completion.flush()
 }
 
-func (i *Intake) removeExecuted() {
+func (f *Frontend) removeExecuted() {
 	isExecuted := func(s *submission) bool { return s.executed || !s.inWindow }
-	i.forwarded, i.control = slices.DeleteFunc(i.forwarded, isExecuted), slices.DeleteFunc(i.control, isExecuted)
-	i.unexecutedBytes = 0
-	for _, s := range slices.Concat(i.forwarded, i.control) {
-		i.unexecutedBytes += len(s.Encoded)
+	f.forwarded, f.control = slices.DeleteFunc(f.forwarded, isExecuted), slices.DeleteFunc(f.control, isExecuted)
+	f.unexecutedBytes = 0
+	for _, s := range slices.Concat(f.forwarded, f.control) {
+		f.unexecutedBytes += len(s.Encoded)
 	}
-	i.forwarding.Request(i.Scheduler, i.fillWindow)
+	f.forwarding.Request(f.Scheduler, f.fillWindow)
 }

@@ -19,18 +19,18 @@ func (n *Node) handleVerified(sender schema.MemberID, isAccepted bool) {
 func (n *Node) handleAccepted(batch *ordering.Batch) {
 	n.executor.DiscardSuperseded(batch)
 	n.proposer.ObserveProposal(batch)
-	n.intake.ObserveProposal(batch)
+	n.frontend.ObserveProposal(batch)
 }
 
 func (n *Node) handleDecided(batch *ordering.Batch) {
 	n.proposer.ObserveDecision(batch)
-	n.intake.ObserveDecision(batch)
+	n.frontend.ObserveDecision(batch)
 }
 
 func (n *Node) handleExecuted(batch *ordering.Batch, executed *ledger.Batch) {
 	n.consensus.ObserveExecution(batch, executed)
 	n.proposer.ChargeWaste(batch, executed)
-	n.intake.ObserveExecution(executed, batch.Digests)
+	n.frontend.ObserveExecution(executed, batch.Digests)
 }
 
 func (n *Node) handleAppended(batches []*ledger.Batch) {
@@ -73,6 +73,6 @@ func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
 	n.proposer.ObserveCommit(&head.Seal)
 	n.names.SetHead(head, n.committer.GetView().Names())
 	n.revocations.SignCommitted()
-	n.intake.ObserveCommit(head)
+	n.frontend.ObserveCommit(head)
 	n.renewer.RequestRun()
 }

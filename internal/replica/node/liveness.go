@@ -21,7 +21,7 @@ const minColumnCost = 512
 func (n *Node) startLiveness() {
 	config := liveness.Config{
 		Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Genesis: n.chain.GenesisHash(),
-		GetView: n.committer.GetView, Submit: n.intake.SubmitOwn,
+		GetView: n.committer.GetView, Submit: n.frontend.SubmitOwn,
 		GetSigningKey: func() ed25519.PrivateKey { return n.keys.Signing },
 		IsInQuorum:    func() bool { return n.mayVote() && n.hasQuorum() },
 		Send: func(to schema.MemberID, payload []byte) {

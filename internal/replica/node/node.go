@@ -90,7 +90,7 @@ type Node struct {
 	openFailure error
 
 	peers       peers.Table
-	intake      ingress.Intake
+	frontend    ingress.Frontend
 	bundles     bundle.Exchange
 	proposer    ordering.Proposer
 	consensus   ordering.Consensus
@@ -195,7 +195,7 @@ func (n *Node) WallTime() time.Time { return n.scheduler.WallTime() }
 func (n *Node) runTickTasks() {
 	n.consensus.Tick()
 	n.proposer.Tick()
-	n.intake.RetryOverdue()
+	n.frontend.RetryOverdue()
 }
 
 func (n *Node) runPollTasks() {
@@ -209,7 +209,7 @@ func (n *Node) runPollTasks() {
 	if n.startup.isComplete() {
 		n.syncer.RepairSnapshots()
 	}
-	n.intake.ReviewSubmissions()
+	n.frontend.ReviewSubmissions()
 	n.renewer.RunDueTasks()
 }
 

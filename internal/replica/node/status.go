@@ -55,7 +55,7 @@ type Stats struct {
 
 // Stats returns the current figures.
 func (n *Node) Stats() Stats {
-	requests := n.intake.GetCounters()
+	requests := n.frontend.GetCounters()
 	counters := Counters{
 		Batches: n.executor.CountBatches(), CommitDurations: n.executor.GetCommitDurations(),
 		ViewChanges: n.proposer.CountViewChanges(), WastedRequests: n.proposer.CountWastedRequests(),
@@ -66,7 +66,7 @@ func (n *Node) Stats() Stats {
 	counters.SnapshotsInstalled, counters.SnapshotsRepaired = n.syncer.CountSnapshots()
 	return Stats{
 		Counters: counters, Voters: n.peers.CountVoters(), Quorum: n.chain.Latest().Quorum(),
-		Latency: n.intake.GetLatency(), Issuer: n.signer.Stats(), Names: n.names.Stats(), Hosts: n.livenessV3.AddStats(n.liveness.GetStats()), Log: n.ledger.Log.Stats(),
+		Latency: n.frontend.GetLatency(), Issuer: n.signer.Stats(), Names: n.names.Stats(), Hosts: n.livenessV3.AddStats(n.liveness.GetStats()), Log: n.ledger.Log.Stats(),
 		RevocationListExpiry: n.revocations.GetExpiry(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
 }
@@ -77,7 +77,7 @@ func (n *Node) Status() protocol.Status {
 	status := protocol.Status{
 		Name: n.config.Name, Version: program.GetVersion(), WallTime: n.scheduler.WallTime().UTC(),
 		Epoch: n.chain.Epoch(), View: n.proposer.GetViewNumber(), Leader: n.proposer.GetLeaderName(), Size: n.committer.GetSize(),
-		QueuedRequests: n.intake.CountUnanswered(), Sharing: n.signer.GetSharingID(),
+		QueuedRequests: n.frontend.CountUnanswered(), Sharing: n.signer.GetSharingID(),
 		CeremonyWaitingFor: n.listCeremonyLaggards(), PendingMembers: view.PendingMembers(), MayActivateSoon: view.MayActivateSoon(),
 		Parameters: *view.Parameters(), Admins: *view.Admins(), Evidence: slices.Clone(n.evidence.ListFiles()),
 		GroupsWithAbsentHosts: view.ListGroupsWithAbsentHosts(), RootRotation: view.RootRotation(), DistributionPoint: view.DistributionPoint(),

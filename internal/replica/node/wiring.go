@@ -48,21 +48,21 @@ func (n *Node) wireLifecycle(shared env.Env) {
 	})
 	n.loadBranchStatus()
 	n.renewer.Init(renewal.Config{
-		Env: shared, Keys: n.keys, Peers: &n.peers, Intake: &n.intake, Committer: &n.committer, Signer: &n.signer,
+		Env: shared, Keys: n.keys, Peers: &n.peers, Frontend: &n.frontend, Committer: &n.committer, Signer: &n.signer,
 		IsStarted: func() bool { return n.startup.isComplete() && n.recovery.IsResumed() },
 		OnRenewed: n.peers.Update, MayAdvanceCeremony: n.mayAdvanceCeremony, HasPassedRecovery: n.hasPassedRecovery,
 	})
 }
 
 func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes ordering.StoredVotes) {
-	n.intake.Init(ingress.Config{
+	n.frontend.Init(ingress.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		ConfirmHead: func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
 		OnRefused:   n.recordRefusal, CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, GetRoundTrip: n.consensus.GetQuorumRoundTrip,
 	})
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{
-		Env: shared, Peers: &n.peers, Intake: &n.intake, Bundles: &n.bundles, Consensus: &n.consensus, Executor: &n.executor, Committer: &n.committer,
+		Env: shared, Peers: &n.peers, Frontend: &n.frontend, Bundles: &n.bundles, Consensus: &n.consensus, Executor: &n.executor, Committer: &n.committer,
 		OnLeaderReplaced: n.signer.AvoidSigner,
 	})
 	n.consensus.Init(ordering.ConsensusConfig{
@@ -71,7 +71,7 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 		OnCoreStarted: n.committer.CosignPending, OnAccepted: n.handleAccepted, OnEquivocation: n.evidence.SaveEquivocation,
 	}, votes)
 	n.executor.Init(ordering.ExecutorConfig{
-		Env: shared, FindAdmitted: n.intake.FindAdmitted,
+		Env: shared, FindAdmitted: n.frontend.FindAdmitted,
 		OnVerified: n.handleVerified, OnDecided: n.handleDecided, OnPeersChanged: n.peers.Update,
 		OnExecuted: n.handleExecuted, OnAppended: n.handleAppended, OnJobFinished: n.handleProgress,
 	}, stored)
@@ -105,11 +105,11 @@ func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
 	n.syncer.Init(statesync.Config{
 		Env: shared, Peers: &n.peers, GetProgress: n.getProgress, AppendFetched: n.appendFetched,
 		GetCommitted: func() (*schema.Head, *state.View) { return n.committer.GetHead(), n.committer.GetView() },
-		IsBusy:       n.intake.IsBusy, OnScrubPass: n.diskMaintenance.scrubSmallFiles,
-		HasWaitingClients: func() bool { return n.intake.CountQueued() > 0 || n.config.Network.IsCongested() },
+		IsBusy:       n.frontend.IsBusy, OnScrubPass: n.diskMaintenance.scrubSmallFiles,
+		HasWaitingClients: func() bool { return n.frontend.CountQueued() > 0 || n.config.Network.IsCongested() },
 	}, stored)
 	n.diskMaintenance = diskMaintenance{
-		Env: shared, keys: n.keys, isBusy: n.intake.IsBusy, executor: &n.executor,
+		Env: shared, keys: n.keys, isBusy: n.frontend.IsBusy, executor: &n.executor,
 		committer: &n.committer, publisher: &n.publisher, evidence: &n.evidence, revocations: &n.revocations,
 		savedHead: stored.Head, savedPublished: stored.Published, savedPublication: stored.Publication,
 	}
@@ -133,7 +133,7 @@ func (n *Node) appendFetched(job func() ([]*ledger.Batch, error), done func(hasA
 	n.executor.ModifyLedger(job, func(batches []*ledger.Batch) {
 		done(len(batches) > 0)
 		if len(batches) > 0 {
-			n.intake.ObserveReplay()
+			n.frontend.ObserveReplay()
 		}
 	})
 }

@@ -16,7 +16,7 @@ func (f *executorFixture) verifyRequest(request *schema.Request) *Request {
 
 func (f *executorFixture) newBackup() *Proposer {
 	p := new(Proposer)
-	p.Init(ProposerConfig{Env: f.Env, Peers: &f.Peers, Intake: idleIntake{}, Consensus: new(Consensus), Executor: &f.executor})
+	p.Init(ProposerConfig{Env: f.Env, Peers: &f.Peers, Frontend: idleFrontend{}, Consensus: new(Consensus), Executor: &f.executor})
 	p.startTerm(term{epoch: 1, leader: 2})
 	return p
 }

@@ -32,7 +32,7 @@ type ProposerConfig struct {
 		SendDeferred(to schema.MemberID, message peermsg.Message)
 		SendOn(lane transport.Lane, to schema.MemberID, message peermsg.Message)
 	}
-	Intake interface {
+	Frontend interface {
 		CountQueued() int
 		FindOldestUndecided(getGracePeriod func(*Request) time.Duration) time.Duration
 		ForwardAgain()
@@ -145,7 +145,7 @@ func (p *Proposer) startTerm(next term) {
 		watched.isProposed = false
 		p.forwardWatched(watched)
 	}
-	p.Intake.ForwardAgain()
+	p.Frontend.ForwardAgain()
 }
 
 // GetLeaderName returns "" while there is no leader, or its view has not started.

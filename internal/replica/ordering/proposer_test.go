@@ -8,18 +8,18 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-type idleIntake struct{}
+type idleFrontend struct{}
 
-func (idleIntake) CountQueued() int                                               { return 0 }
-func (idleIntake) FindOldestUndecided(func(*Request) time.Duration) time.Duration { return 0 }
-func (idleIntake) ForwardAgain()                                                  {}
+func (idleFrontend) CountQueued() int                                               { return 0 }
+func (idleFrontend) FindOldestUndecided(func(*Request) time.Duration) time.Duration { return 0 }
+func (idleFrontend) ForwardAgain()                                                  {}
 
 func TestWatchedRequestAcrossAViewChange(t *testing.T) {
 	f := newExecutorFixture(t)
 	var p Proposer
 	var replaced []schema.MemberID
 	p.Init(ProposerConfig{
-		Env: f.Env, Peers: &f.Peers, Intake: idleIntake{}, Consensus: new(Consensus), Executor: &f.executor,
+		Env: f.Env, Peers: &f.Peers, Frontend: idleFrontend{}, Consensus: new(Consensus), Executor: &f.executor,
 		OnLeaderReplaced: func(leader schema.MemberID) { replaced = append(replaced, leader) },
 	})
 	batch := f.executor.prepareBatch(f.buildProposal(1, f.Source.SignEnroll("host").Marshal()), 2)

@@ -168,7 +168,7 @@ func (p *Proposer) findOldestArrival() time.Duration {
 	if len(p.watched) > 0 {
 		oldest = min(oldest, p.watched[0].startsAt)
 	}
-	return min(oldest, p.Intake.FindOldestUndecided(p.getGracePeriod))
+	return min(oldest, p.Frontend.FindOldestUndecided(p.getGracePeriod))
 }
 
 // monitorLeader ticks the monitor, and passes its verdict to the core.
@@ -181,7 +181,7 @@ func (p *Proposer) monitorLeader() {
 		RoundTrip:          p.Consensus.GetQuorumRoundTrip(),
 		WriteDuration:      p.Consensus.getWriteDuration(),
 		CommittedSlot:      p.Committer.GetView().Seal().Slot,
-		QueueLength:        p.Intake.CountQueued(),
+		QueueLength:        p.Frontend.CountQueued(),
 		MaySendBundles:     now < p.bundleDelayEnd,
 		MaxIdleDuration:    2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
 		MaxFaulty:          p.GetChain().Latest().MaxFaulty(),

@@ -45,7 +45,7 @@ type Config struct {
 		GetSelf() schema.MemberID
 		IsMember() bool
 	}
-	Intake interface {
+	Frontend interface {
 		SubmitOwn(encoded []byte, reply func(protocol.Message))
 	}
 	Committer interface {
@@ -296,7 +296,7 @@ func (r *Renewer) submitOperation(task int, operation schema.Operation, approver
 		request.Approve(genesis, approver)
 	}
 	r.unanswered[task], r.busyUntil = true, r.Scheduler.Now()+ownRequestTimeout
-	r.Intake.SubmitOwn(request.Marshal(), func(reply protocol.Message) {
+	r.Frontend.SubmitOwn(request.Marshal(), func(reply protocol.Message) {
 		r.unanswered[task], r.busyUntil = false, 0
 		switch reply := reply.(type) {
 		case *protocol.Refused:

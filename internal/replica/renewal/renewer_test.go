@@ -13,7 +13,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A fixture is a Renewer, and replaces its intake and its signer.
+// A fixture is a Renewer, and replaces its frontend and its signer.
 type fixture struct {
 	*envtest.Replica
 	renewer   renewal.Renewer
@@ -39,7 +39,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{Replica: envtest.NewReplica(t), isStarted: true}
 	f.renewer.Init(renewal.Config{
 		HasPassedRecovery: func() bool { return false },
-		Env:               f.Env, Keys: f.Keys, Peers: &f.Peers, Intake: f, Committer: f, Signer: f,
+		Env:               f.Env, Keys: f.Keys, Peers: &f.Peers, Frontend: f, Committer: f, Signer: f,
 		IsStarted: func() bool { return f.isStarted }, MayAdvanceCeremony: func() bool { return true }, OnRenewed: func() {},
 	})
 	sched.Every(f.Clock, time.Second, f.renewer.RunDueTasks)

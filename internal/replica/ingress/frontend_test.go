@@ -14,10 +14,10 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A fixture is an Intake, and replaces its proposer and committer.
+// A fixture is a Frontend, and replaces its proposer and committer.
 type fixture struct {
 	*envtest.Replica
-	intake        Intake
+	frontend      Frontend
 	head          *schema.Head
 	quorumRefusal *schema.Refusal
 	roundTrip     time.Duration
@@ -35,17 +35,17 @@ func (f *fixture) ForwardRequests(requests []*ordering.Request, _ bool) {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Replica: envtest.NewReplica(t)}
-	f.initIntake()
+	f.initFrontend()
 	return f
 }
 
-// initIntake starts from the last of f.Stored.Batches.
-func (f *fixture) initIntake() {
+// initFrontend starts from the last of f.Stored.Batches.
+func (f *fixture) initFrontend() {
 	executor, signer := new(ordering.Executor), new(signing.Signer)
 	executor.Init(ordering.ExecutorConfig{Env: f.Env}, f.Stored)
 	signer.Init(signing.Config{Env: f.Env})
 	checkQuorum := func() *schema.Refusal { return f.quorumRefusal }
-	f.intake.Init(Config{
+	f.frontend.Init(Config{
 		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
 		GetRoundTrip: func() time.Duration { return f.roundTrip },
 		CheckQuorum:  checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
@@ -60,7 +60,7 @@ func (f *fixture) recordReply(reply protocol.Message) {
 
 // submitRequest makes call 1 of a new, anonymous Client.
 func (f *fixture) submitRequest(encoded []byte) *Client {
-	client := f.intake.NewClient(schema.PublicKey{})
+	client := f.frontend.NewClient(schema.PublicKey{})
 	refusal := client.Submit(1, encoded, f.recordReply)
 	if refusal != nil {
 		f.RequireNoError(refusal)
@@ -70,8 +70,8 @@ func (f *fixture) submitRequest(encoded []byte) *Client {
 
 func (f *fixture) requireEmptyBacklog(t *testing.T) {
 	t.Helper()
-	if count, charge := f.intake.CountUnanswered(), f.intake.backlog.total.GetTotal(); count != 0 || charge != 0 || f.intake.windowRequests != 0 {
-		t.Errorf("backlog has %d requests, charge %d and window %d, expected 0", count, charge, f.intake.windowRequests)
+	if count, charge := f.frontend.CountUnanswered(), f.frontend.backlog.total.GetTotal(); count != 0 || charge != 0 || f.frontend.windowRequests != 0 {
+		t.Errorf("backlog has %d requests, charge %d and window %d, expected 0", count, charge, f.frontend.windowRequests)
 	}
 }
 
@@ -86,7 +86,7 @@ func TestDuplicatesAreForwardedOnceAndAnsweredOnlyAfterTheCommit(t *testing.T) {
 	}
 	batches, err := f.Ledger.Execute([]ledger.Decision{{Proposer: 1, Time: f.Source.Time, Requests: []state.VerifiedRequest{f.forwarded[0].Verified}}})
 	f.RequireNoError(err)
-	f.intake.ObserveExecution(batches[0], []schema.Hash{f.forwarded[0].Digest})
+	f.frontend.ObserveExecution(batches[0], []schema.Hash{f.forwarded[0].Digest})
 	f.Clock.RunFor(time.Second)
 	if len(f.replies) != 0 {
 		t.Fatalf("replies before the commit are %v, expected none", f.replies)
@@ -94,7 +94,7 @@ func TestDuplicatesAreForwardedOnceAndAnsweredOnlyAfterTheCommit(t *testing.T) {
 
 	f.Source.Execute(request)
 	f.head = f.Source.Publish()
-	f.intake.ObserveCommit(f.head)
+	f.frontend.ObserveCommit(f.head)
 	f.Clock.RunFor(time.Millisecond)
 	if len(f.replies) != 2 {
 		t.Fatalf("%d calls were answered, expected 2", len(f.replies))
@@ -130,8 +130,8 @@ func TestWindowBoundsForwardingAndQuorumLossRefusesTheBacklog(t *testing.T) {
 		t.Fatalf("%d requests were forwarded and %d answered, expected 1 to %d and 0", len(f.forwarded), len(f.replies), minUnexecuted)
 	}
 	f.quorumRefusal = schema.Refuse(schema.Unavailable, "no quorum")
-	f.intake.ReviewSubmissions()
-	if len(f.replies) != requestCount || f.intake.GetCounters().RefusedCount != requestCount {
+	f.frontend.ReviewSubmissions()
+	if len(f.replies) != requestCount || f.frontend.GetCounters().RefusedCount != requestCount {
 		t.Errorf("%d calls were answered, expected %d refusals", len(f.replies), requestCount)
 	}
 	f.requireEmptyBacklog(t)

@@ -20,7 +20,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// Config holds the inputs of an Intake.
+// Config holds the inputs of a Frontend.
 type Config struct {
 	env.Env
 	Keys  *keystore.Store
@@ -60,9 +60,9 @@ type Config struct {
 	ConfirmHead func(done func(*schema.Refusal))
 }
 
-// The Intake is the entry replica's path from a request's arrival to its execution: check it,
+// The Frontend is the entry replica's path from a request's arrival to its execution: check it,
 // queue it, forward a window of the queue, and resend what the leader does not propose.
-type Intake struct {
+type Frontend struct {
 	Config
 	// submissions holds every unanswered request by the digest of its encoding.
 	submissions map[schema.Hash]*submission
@@ -104,28 +104,28 @@ type Counters struct {
 	Durations histogram.Histogram
 }
 
-// Init prepares an empty Intake.
-func (i *Intake) Init(config Config) {
-	i.Config, i.backlog.byRelay = config, map[admission.Account]*fairshare.Budget[admission.Account]{}
-	i.completion = completion{Config: &i.Config, finishSubmission: i.finishSubmission}
+// Init prepares an empty Frontend.
+func (f *Frontend) Init(config Config) {
+	f.Config, f.backlog.byRelay = config, map[admission.Account]*fairshare.Budget[admission.Account]{}
+	f.completion = completion{Config: &f.Config, finishSubmission: f.finishSubmission}
 }
 
 // GetCounters returns a copy of the counters.
-func (i *Intake) GetCounters() Counters { return i.counters }
+func (f *Frontend) GetCounters() Counters { return f.counters }
 
 // GetLatency returns the smoothed time from forwarding a request to answering it.
-func (i *Intake) GetLatency() time.Duration { return i.estimator.latency }
+func (f *Frontend) GetLatency() time.Duration { return f.estimator.latency }
 
 // FindAdmitted returns the unanswered request with digest if it has passed admission, or nil.
-func (i *Intake) FindAdmitted(digest schema.Hash) *ordering.Request {
-	if s := i.submissions[digest]; s != nil && s.admitted {
+func (f *Frontend) FindAdmitted(digest schema.Hash) *ordering.Request {
+	if s := f.submissions[digest]; s != nil && s.admitted {
 		return &s.Request
 	}
 	return nil
 }
 
 // CountUnanswered returns the number of requests in all stages.
-func (i *Intake) CountUnanswered() int { return len(i.submissions) }
+func (f *Frontend) CountUnanswered() int { return len(f.submissions) }
 
 // A submission is a request together with those who wait for it.
 type submission struct {
@@ -167,114 +167,114 @@ type waiter struct {
 }
 
 // submitRequest takes a client's request, and refuses it at once if its share of the backlog is full.
-func (i *Intake) submitRequest(encoded []byte, from *waiter) *schema.Refusal {
-	refusal := i.reserveBacklog(from.payer, encoded)
+func (f *Frontend) submitRequest(encoded []byte, from *waiter) *schema.Refusal {
+	refusal := f.reserveBacklog(from.payer, encoded)
 	if refusal != nil {
 		return refusal
 	}
-	if added := i.addWaiter(encoded, from); added != nil {
-		added.queue = &i.arrivals
+	if added := f.addWaiter(encoded, from); added != nil {
+		added.queue = &f.arrivals
 		added.pushTicket(from.payer)
-		i.admitting.Request(i.Scheduler, i.startAdmission)
+		f.admitting.Request(f.Scheduler, f.startAdmission)
 	}
 	return nil
 }
 
 // SubmitOwn takes one of the replica's own requests, ahead of all queues.
-func (i *Intake) SubmitOwn(encoded []byte, reply func(protocol.Message)) {
-	if added := i.addWaiter(encoded, &waiter{reply: reply}); added != nil {
-		i.checkSubmissions([]*submission{added}, func() {})
+func (f *Frontend) SubmitOwn(encoded []byte, reply func(protocol.Message)) {
+	if added := f.addWaiter(encoded, &waiter{reply: reply}); added != nil {
+		f.checkSubmissions([]*submission{added}, func() {})
 	}
 }
 
 // addWaiter returns a new submission, or nil if the waiter has joined an existing one.
-func (i *Intake) addWaiter(encoded []byte, from *waiter) *submission {
+func (f *Frontend) addWaiter(encoded []byte, from *waiter) *submission {
 	digest := sha256.Sum256(encoded)
-	if existing := i.submissions[digest]; existing != nil {
+	if existing := f.submissions[digest]; existing != nil {
 		existing.waiters, from.submission = append(existing.waiters, from), existing
 		if existing.queue != nil {
 			existing.pushTicket(from.payer)
-			i.admitting.Request(i.Scheduler, i.startAdmission)
-			i.forwarding.Request(i.Scheduler, i.fillWindow)
+			f.admitting.Request(f.Scheduler, f.startAdmission)
+			f.forwarding.Request(f.Scheduler, f.fillWindow)
 		}
 		return nil
 	}
-	if len(i.submissions) == 0 {
-		i.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
-		i.estimator.resume(i.Scheduler.Now())
+	if len(f.submissions) == 0 {
+		f.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
+		f.estimator.resume(f.Scheduler.Now())
 	}
-	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, priority: schema.PriorityService, arrivedAt: i.Scheduler.Now()}
-	i.submissions[digest], from.submission = added, added
+	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, priority: schema.PriorityService, arrivedAt: f.Scheduler.Now()}
+	f.submissions[digest], from.submission = added, added
 	return added
 }
 
 // finishSubmission answers a submission's waiters and frees its slot in the window. Reply is nil if all are cancelled.
-func (i *Intake) finishSubmission(s *submission, reply protocol.Message) {
-	if i.submissions[s.Digest] != s {
+func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
+	if f.submissions[s.Digest] != s {
 		return
 	}
-	delete(i.submissions, s.Digest)
-	now := i.Scheduler.Now()
-	i.releaseTickets(s, s.executed && !s.isReplay)
+	delete(f.submissions, s.Digest)
+	now := f.Scheduler.Now()
+	f.releaseTickets(s, s.executed && !s.isReplay)
 	if s.inWindow {
 		s.inWindow = false
-		i.windowRequests--
-		i.windowLimit.ObserveAnswer(now, now-s.forwardedAt, i.getNetworkTime())
-		i.estimator.observeAnswer(now, s.forwardedAt)
-		i.forwarding.Request(i.Scheduler, i.fillWindow)
+		f.windowRequests--
+		f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, f.getNetworkTime())
+		f.estimator.observeAnswer(now, s.forwardedAt)
+		f.forwarding.Request(f.Scheduler, f.fillWindow)
 	}
 	switch reply := reply.(type) {
 	case *protocol.Refused:
-		i.counters.RefusedCount++
-		i.reportRefusal(&s.Verified, &reply.Refusal)
+		f.counters.RefusedCount++
+		f.reportRefusal(&s.Verified, &reply.Refusal)
 	case *protocol.Committed:
-		i.counters.CommittedCount++
-		i.counters.Durations.Observe(now - s.arrivedAt)
+		f.counters.CommittedCount++
+		f.counters.Durations.Observe(now - s.arrivedAt)
 	}
 	for _, w := range s.waiters {
 		if w.client == nil {
 			w.reply(reply)
 		} else {
-			i.backlog.release(w.payer, s.Encoded)
+			f.backlog.release(w.payer, s.Encoded)
 			w.client.finishCall(w, reply)
 		}
 	}
 }
 
 // ReviewSubmissions ends the requests that were replayed, have become invalid or lack a quorum.
-func (i *Intake) ReviewSubmissions() {
-	i.arrivals.TrackInteractiveAccounts(i.Scheduler.Now())
-	i.queue.TrackInteractiveAccounts(i.Scheduler.Now())
-	i.controlQueue.TrackInteractiveAccounts(i.Scheduler.Now())
-	i.estimator.sampleDrainRate(i.Scheduler.Now(), i.hasBacklog())
-	for _, s := range i.control {
+func (f *Frontend) ReviewSubmissions() {
+	f.arrivals.TrackInteractiveAccounts(f.Scheduler.Now())
+	f.queue.TrackInteractiveAccounts(f.Scheduler.Now())
+	f.controlQueue.TrackInteractiveAccounts(f.Scheduler.Now())
+	f.estimator.sampleDrainRate(f.Scheduler.Now(), f.hasBacklog())
+	for _, s := range f.control {
 		// Members do not time a request that has become invalid, so it would never be executed.
 		// A client first waits for a batch to refuse it, since only that refusal is final.
-		switch refusal := i.Executor.GetView().Check(&s.Verified); {
+		switch refusal := f.Executor.GetView().Check(&s.Verified); {
 		case refusal == nil:
 		case s.waiters[0].client == nil:
-			i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
-		case i.Proposer.IsResendDue(s.forwardedAt):
-			i.finishSubmission(s, &protocol.Refused{Refusal: *protocol.MarkForwarded(refusal)})
+			f.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
+		case f.Proposer.IsResendDue(s.forwardedAt):
+			f.finishSubmission(s, &protocol.Refused{Refusal: *protocol.MarkForwarded(refusal)})
 		}
 	}
-	i.completeLogged(minUnexecuted) // One that was logged in another encoding soon is among the oldest.
-	if refusal := i.CheckQuorum(); refusal != nil {
-		i.refuseClients(refusal)
+	f.completeLogged(minUnexecuted) // One that was logged in another encoding soon is among the oldest.
+	if refusal := f.CheckQuorum(); refusal != nil {
+		f.refuseClients(refusal)
 	}
 }
 
 // refuseClients ends every client's request that has passed admission. One that has been forwarded
 // may still commit; its author learns that by submitting it again.
-func (i *Intake) refuseClients(refusal *schema.Refusal) {
-	for _, s := range slices.Concat(i.forwarded, i.control, i.completion.awaitingHead, i.controlQueue.ListQueued(), i.queue.ListQueued()) {
+func (f *Frontend) refuseClients(refusal *schema.Refusal) {
+	for _, s := range slices.Concat(f.forwarded, f.control, f.completion.awaitingHead, f.controlQueue.ListQueued(), f.queue.ListQueued()) {
 		switch {
 		case s.waiters[0].client == nil:
 		case s.inWindow:
-			i.finishSubmission(s, &protocol.Refused{Refusal: *protocol.MarkForwarded(refusal)})
+			f.finishSubmission(s, &protocol.Refused{Refusal: *protocol.MarkForwarded(refusal)})
 		default:
-			i.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
+			f.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
 		}
 	}
-	i.removeExecuted()
+	f.removeExecuted()
 }
