@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,8 +100,8 @@ func (g *churnGenerator) executeUnreplayed(requests []VerifiedRequest) *Result {
 	return result
 }
 
-// runSecond renews each instance once in half a lifetime, and replaces others. Half of those have started in the last minute.
-func (g *churnGenerator) runSecond() *Result {
+// makeSecond renews each instance once in half a lifetime, and replaces others. Half of those have started in the last minute.
+func (g *churnGenerator) makeSecond() []VerifiedRequest {
 	g.now += 1000
 	var requests []VerifiedRequest
 	if g.now%toMilliseconds(g.lifetime/4) < 1000 {
@@ -123,12 +124,12 @@ func (g *churnGenerator) runSecond() *Result {
 		}
 	}
 	g.recent = g.recent[max(0, len(g.recent)-60*g.startsPerSecond):]
-	return g.executeUnreplayed(requests)
+	return requests
 }
 
 func (g *churnGenerator) runFor(duration time.Duration) {
 	for range duration / time.Second {
-		g.runSecond()
+		g.executeUnreplayed(g.makeSecond())
 	}
 }
 
@@ -162,7 +163,7 @@ func TestStateLevelsOffUnderChurn(t *testing.T) {
 
 var churnDivisor = flag.Int("churn-divisor", 1, "BenchmarkChurn divides the large fleet by this")
 
-// BenchmarkChurn runs the large fleet for 75 minutes of log time, and then restores its snapshot. Run it with -benchtime 1x -v.
+// BenchmarkChurn runs the large fleet for 75 minutes of log time, and then restarts it from a snapshot. Run it with -benchtime 1x -v.
 func BenchmarkChurn(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(25)) // about that of a replica of this size
 	d := *churnDivisor
@@ -186,11 +187,33 @@ func BenchmarkChurn(b *testing.B) {
 			length += len(chunk)
 		}
 		b.ReportMetric(float64(length)/1e6, "MB-snapshot")
+		// A replica saves its next snapshot after at most these entries.
+		var batches [][][]byte
+		for end := image.LogSize + int64(g.getView().CountLeaves()/32); g.getView().LogSize() < end; {
+			for requests := range slices.Chunk(g.makeSecond(), 50) {
+				batches = append(batches, g.executeUnreplayed(requests).Entries)
+			}
+		}
+		b.ReportMetric(float64(g.getView().LogSize()-image.LogSize), "entries-replayed")
+		endSize := g.getView().LogSize()
 		g.machine, g.follower, g.replayer = nil, nil, nil
 		measureLiveHeap()
 		start = time.Now()
-		_, err = image.Restore(g.genesis)
+		machine, err := image.Restore(g.genesis)
 		g.requireNoError(err)
 		b.ReportMetric(time.Since(start).Seconds(), "s/restore")
+		start = time.Now()
+		replayer := machine.NewReplayer()
+		replayer.FirstViewSize = endSize
+		bundles := func(yield func([][]byte, error) bool) {
+			slices.Values(batches)(func(batch [][]byte) bool { return yield(batch, nil) })
+		}
+		for group, err := range replayer.RunStages(b.Context(), SplitRuns(image.LogSize, bundles), SkipSignatures) {
+			g.requireNoError(err)
+			_, err = replayer.Finish(group, func(*SealedBatch, *View) error { return nil })
+			g.requireNoError(err)
+		}
+		requireEqual(b, "replayed size", machine.View().LogSize(), endSize)
+		b.ReportMetric(time.Since(start).Seconds(), "s/replay")
 	}
 }
