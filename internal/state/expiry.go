@@ -95,12 +95,15 @@ func (t *transaction) expireInstance(record *instance) {
 
 func (t *transaction) expireRequests(budget int) {
 	var expired []trie.Key
-	for key := range t.records.Scan(kindRequest.prefix()) {
-		if len(expired) == budget || getKeyNumber(key) >= t.seal.Age.Milliseconds() {
+	minExpiry := t.seal.Age.Milliseconds() // no later batch stores an earlier one
+	for key := range t.records.ScanFrom(kindRequest.prefix(), kindRequest.orderedKey(t.indexes.minRequestExpiry)) {
+		if len(expired) == budget || getKeyNumber(key) >= minExpiry {
+			minExpiry = min(minExpiry, getKeyNumber(key))
 			break
 		}
 		expired = append(expired, key)
 	}
+	t.indexes.minRequestExpiry = minExpiry
 	for _, key := range expired {
 		t.records.Delete(key)
 	}

@@ -19,6 +19,8 @@ type indexes struct {
 	timers timerHeap
 	// deferred has the due timers of hosts, which have no effect under state version 1.
 	deferred []timer
+	// minRequestExpiry is at most the number of every request record, so that a scan need not pass the deletions in an overlay.
+	minRequestExpiry int64
 	// owned has the keys of the instances of each host.
 	owned     map[string]keyList
 	ownedKeys keyStore
@@ -128,6 +130,7 @@ func (x *indexes) rollBack() {
 		x.changeOwnership(ownershipChange{change.host, change.instance, !change.isRemoval})
 	}
 	x.services.rollBack()
+	x.minRequestExpiry = 0
 	x.removeAll()
 	x.commit()
 }

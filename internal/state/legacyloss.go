@@ -238,7 +238,7 @@ func (t *transaction) findCertificatesFrom(firstIndex int64) map[int64]bool {
 	for _, value := range t.records.Scan(kindCertificatePage.prefix()) {
 		addCertificates(decodeRecord[certificatePage](value).Certificates)
 	}
-	for timer := range t.indexes.timers.all() { // A Replayer cannot scan the instances.
+	for timer := range t.indexes.timers.all() {
 		if recordKind(timer.key[0]) != kindInstance {
 			continue
 		}

@@ -49,13 +49,9 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	runtime.KeepAlive(loaded)
 
 	keys := indexes.prefetchKeys[:0]
-	_, isFlat := records.(*flatRecords)
 	for i := range requests {
 		if name := getTargetName(&requests[i]); name != nil {
 			keys = append(keys, requests[i].getTargetKey(name))
-			if isFlat && authors[i] != nil { // a hash table reads the slot that it writes
-				keys = append(keys, authors[i].recordKey)
-			}
 		} else if requests[i].Request != nil {
 			if o, isEnroll := requests[i].Operation.(*schema.Enroll); isEnroll {
 				keys = append(keys, kindPrincipal.hashKey(o.HostKey[:]), kindHost.nameKey(o.Host))

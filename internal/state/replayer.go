@@ -2,7 +2,10 @@ package state
 
 import (
 	"cmp"
+	"slices"
+	"sync/atomic"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/trie"
 )
 
@@ -29,6 +32,42 @@ func getRecordPart(key *trie.Key) int {
 	return partInstances
 }
 
+// An updateList lists updates in their order.
+type updateList []trie.Update
+
+func (l *updateList) Set(key trie.Key, value []byte) {
+	*l = append(*l, trie.Update{Key: key, Value: value})
+}
+
+// replayRecords is the recordStore of a Replayer. Its overlay has a layer for each group that was not finished
+// when the last one started. It also lists the updates, for the stages that derive the trie after each batch.
+type replayRecords struct {
+	overlay
+	// groups is parallel to the layers.
+	groups []*ReplayGroup
+}
+
+// startGroup drops the layers of the finished groups, and adds one for group.
+func (r *replayRecords) startGroup(group *ReplayGroup, updateCount int) {
+	for len(r.groups) > 0 && r.groups[0].finishedRecords.Load() != nil {
+		r.base = *r.groups[0].finishedRecords.Load()
+		r.groups, r.layers = slices.Delete(r.groups, 0, 1), slices.Delete(r.layers, 0, 1)
+	}
+	layer := new(updateLayer)
+	layer.grow(updateCount)
+	r.groups, r.layers = append(r.groups, group), append(r.layers, layer)
+}
+
+func (r *replayRecords) Store(key trie.Key, record wire.Message) {
+	r.Set(key, r.values.encodeValue(record))
+}
+func (r *replayRecords) Delete(key trie.Key) { r.Set(key, nil) }
+
+func (r *replayRecords) Set(key trie.Key, value []byte) {
+	r.overlay.Set(key, value)
+	r.groups[len(r.groups)-1].updates[getRecordPart(&key)].Set(key, value)
+}
+
 // A Replayer is Replay as a pipeline. No decision depends on a hash, so Execute runs the rules
 // without the tries, taking the logged roots on trust, and Finish compares those later.
 //
@@ -36,7 +75,7 @@ func getRecordPart(key *trie.Key) int {
 // takes the groups in order, and may have a goroutine of its own. The Machine takes no other call
 // until all groups are finished, and none at all after an error. See journal/audit-replay-pipeline.md.
 type Replayer struct {
-	// FirstViewSize saves the hashing of the batches that end before it: Finish neither checks their
+	// FirstViewSize saves most hashing of the batches that end before it: Finish neither checks their
 	// roots nor accepts them. The roots of the next batch cover their effects.
 	FirstViewSize int64
 
@@ -44,7 +83,7 @@ type Replayer struct {
 
 	// executed is the state after the last Execute, without tries. It is nil after an error.
 	executed *View
-	records  flatRecords
+	records  replayRecords
 
 	parts [ReplayPartCount]*trie.Editor
 }
@@ -56,6 +95,9 @@ type ReplayGroup struct {
 	steps   []replayStep
 	err     error
 	updates [ReplayPartCount]updateList
+	// parts are those after the last step. Finish sets finishedRecords to the state trie of them.
+	parts           [ReplayPartCount]trie.Trie
+	finishedRecords atomic.Pointer[trie.Trie]
 }
 
 type replayStep struct {
@@ -70,7 +112,7 @@ func (m *Machine) NewReplayer() *Replayer {
 	records := m.view.records
 	return &Replayer{
 		machine: m, executed: m.view,
-		records: flatRecords{Editor: records.Edit(), changed: map[trie.Key][]byte{}},
+		records: replayRecords{overlay: overlay{base: records}},
 		parts: [...]*trie.Editor{
 			partHosts:     selectKindsFrom(records, 0).Edit(),
 			partInstances: selectKindsFrom(records, kindInstance).Append(selectKindsFrom(records, kindIncarnation)).Edit(),
@@ -89,12 +131,12 @@ func (r *Replayer) Execute(batches []SealedBatch) *ReplayGroup {
 	for _, part := range []int{partHosts, partInstances} {
 		group.updates[part] = make(updateList, 0, requestCount+requestCount/8)
 	}
-	r.records.updates = &group.updates
+	r.records.startGroup(group, 2*requestCount)
 	for i, prefetchEnd := 0, 0; i < len(batches) && r.executed != nil; i++ {
 		if i >= prefetchEnd {
 			prefetchEnd = i + r.prefetchSmallBatches(batches[i:])
 		}
-		r.executed, group.err = r.executeBatch(&batches[i])
+		r.executed, group.err = r.executeBatch(&batches[i], &group.updates[partEndpoints])
 		if group.err == nil {
 			step := replayStep{view: r.executed}
 			for part, updates := range group.updates {
@@ -117,14 +159,14 @@ func (r *Replayer) prefetchSmallBatches(batches []SealedBatch) (count int) {
 	return count
 }
 
-func (r *Replayer) executeBatch(batch *SealedBatch) (*View, error) {
+func (r *Replayer) executeBatch(batch *SealedBatch, nameUpdates *updateList) (*View, error) {
 	seal, err := batch.getSeal(r.executed)
 	if err != nil {
 		return nil, err
 	}
 	t := newTransaction(r.executed, r.machine.indexes, r.machine.indexes.recordCache, &r.records)
 	t.replayBatch(batch, seal)
-	t.names.encodeChanges(r.records.updates[partEndpoints].Set)
+	t.names.encodeChanges(nameUpdates.Set)
 	t.encodeCertificates(t.pendingCertificates)
 	t.seal.StateRoot, t.seal.NameRoot = seal.StateRoot, seal.NameRoot
 	result := t.buildResult(t.buildView())
@@ -147,21 +189,22 @@ func (r *Replayer) UpdatePart(part int, group *ReplayGroup) {
 			keys := make([]trie.Key, 0, prefetchCount)
 			prefetchEnd = min(position+prefetchCount, len(updates))
 			for _, update := range updates[position:prefetchEnd] {
-				keys = append(keys, update.key)
+				keys = append(keys, update.Key)
 			}
 			editor.PrefetchPaths(keys)
 		}
 		for ; position < end; position++ {
-			if update := &updates[position]; update.value != nil {
-				editor.Set(update.key, update.value)
+			if update := &updates[position]; update.Value != nil {
+				editor.Set(update.Key, update.Value)
 			} else {
-				editor.Delete(update.key)
+				editor.Delete(update.Key)
 			}
 		}
 		if step.view.logSize >= r.FirstViewSize {
 			step.parts[part] = editor.Commit()
 		}
 	}
+	group.parts[part] = editor.Commit()
 }
 
 // Finish is the last stage. It checks the roots of each batch, and calls accept with the batch and
@@ -186,6 +229,7 @@ func (r *Replayer) Finish(group *ReplayGroup, accept func(*SealedBatch, *View) e
 	if group.err != nil {
 		return &group.batches[len(group.steps)], group.err
 	}
+	group.finishedRecords.Store(new(group.parts[partHosts].Append(group.parts[partInstances])))
 	return nil, nil
 }
 

@@ -71,7 +71,7 @@ type requestScratch struct {
 	oldLeaves, newLeaves []nametrie.Leaf
 }
 
-// A recordStore holds the records: an *overlay, or the *flatRecords of a Replayer.
+// A recordStore holds the records: an *overlay, or the *replayRecords of a Replayer.
 type recordStore interface {
 	recordSource
 	Store(key trie.Key, record wire.Message)

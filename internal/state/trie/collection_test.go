@@ -16,8 +16,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/arena"
 )
 
-func init() { arena.EnablePoisoning() }
-
 // A versionPair is a Trie and the reference with the same updates.
 type versionPair struct {
 	trie      Trie
@@ -117,6 +115,7 @@ func checkVersion(random *rand.Rand, v versionPair) error {
 
 // Goroutines derive versions from each other's, drop them and read them, while collections poison what they free.
 func TestVersionsMatchTheReferenceDuringCollections(t *testing.T) {
+	arena.EnablePoisoning()
 	const workerCount, minStepCount, minCollectionCount = 4, 300, 30
 	var versions [6]atomic.Pointer[versionPair]
 	for i := range versions {
@@ -159,6 +158,7 @@ func makeNumberedUpdates(count int, value byte) (updates []Update) {
 
 // The iterator is the only holder of its version.
 func TestIterationOutlivesItsTrie(t *testing.T) {
+	arena.EnablePoisoning()
 	count := 0
 	for _, value := range (Trie{}).Apply(makeNumberedUpdates(1000, 7)).All() {
 		if count++; count%200 == 1 {
@@ -179,6 +179,7 @@ func measureLiveLength() int {
 }
 
 func TestSlowReaderRetainsOnlyItsVersion(t *testing.T) {
+	arena.EnablePoisoning()
 	const leafCount = 2000
 	initialLength := measureLiveLength()
 	held := Trie{}.Apply(makeNumberedUpdates(leafCount, 0))

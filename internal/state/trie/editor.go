@@ -47,9 +47,6 @@ func (e *Editor) ScanFrom(prefix Prefix, start Key) iter.Seq2[Key, []byte] {
 	return e.findSubtree(prefix).From(start)
 }
 
-// PrefetchValues is that of the Trie of the last commit.
-func (e *Editor) PrefetchValues(keys []Key) { e.base.PrefetchValues(keys) }
-
 // PrefetchPaths is that of the Trie of the last commit.
 func (e *Editor) PrefetchPaths(keys []Key) { e.base.PrefetchPaths(keys) }
 
