@@ -52,7 +52,9 @@ func (a *Allocator) Adopt(other *Allocator) {
 
 // A Pin holds the nodes below one root for as long as it is reachable.
 type Pin struct {
-	_ *byte // Go may combine small objects without a pointer, which would then share one lifetime.
+	// Go combines objects below 16 bytes, which then share one lifetime, and weak.Make searches a list of all
+	// weak pointers into the same 8 KiB. See journal/trie-arena.md.
+	_ [pinLength]byte
 }
 
 // KeepAlive makes p, which may be nil, hold its nodes up to this call.
@@ -67,7 +69,7 @@ type root struct {
 }
 
 // rootLength is what a root takes outside the arena until a collection drops it.
-const rootLength = 96
+const pinLength, rootLength = 256, 96
 
 // Finish returns the Pin of ref, or nil if ref is zero, and resets a. Each node below ref must be from a, or be
 // held by a Pin that the caller keeps alive until Finish returns. The other nodes of a are garbage.
