@@ -70,6 +70,8 @@ type relaySet struct {
 	peers  []*Peer
 	// ranked holds the relays to call, most preferred first, and saved those of the relay file.
 	ranked, saved []Relay
+	// knownCount is the number of relays from which ranked was chosen.
+	knownCount int
 	// listed holds the log's relays for each watched datacenter whose list has arrived.
 	listed map[string][]Relay
 	// watched holds those datacenters and the others that are watched.
@@ -201,7 +203,7 @@ func (s *Set) rankRelays(relays []Relay) (ranked []Relay) {
 func (s *Set) useRelays(relays []Relay) {
 	r, previous := &s.relays, s.relays.peers
 	ranked := s.rankRelays(relays)
-	if slices.Equal(ranked, r.ranked) {
+	if r.knownCount = len(relays); slices.Equal(ranked, r.ranked) {
 		return
 	}
 	r.ranked, r.peers = ranked, nil

@@ -12,23 +12,26 @@ import (
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
 // Any number of relays may be faulty, so a call ViaRelays reaches the replicas in bounded time whatever they do. Yet a
 // whole fleet must not turn to the replicas because those are loaded or down. See journal/relay-routing.md.
 const (
-	// A relay answers or accepts a call at once. One that has not for relaySilenceTimeout is replaced, and if none has
-	// for silentFallbackDelay, the call goes to the replicas too.
-	relaySilenceTimeout, silentFallbackDelay = 750 * time.Millisecond, 2500 * time.Millisecond
+	// A relay answers or accepts a call at once. One that has not for relaySilenceTimeout is replaced.
+	relaySilenceTimeout = 750 * time.Millisecond
 	// minRelayHedgeDelay lets a relay hedge its own call to a distant replica, before a read goes to the next relay.
 	minRelayHedgeDelay = 500 * time.Millisecond
-	// If a relay claims to wait for the replicas, the fallback delay is from once to twice stallTimeoutPerRelay for each relay that
-	// the host knows, since a small fleet cannot overload the replicas.
-	stallTimeoutPerRelay = 5 * time.Second
-	// A log that grows by minBacklogRate entries a second supports that claim. The delay is then from once to twice
-	// backlogTimeout, in which the replicas serve a whole fleet, even for a call near its deadline.
-	minBacklogRate, backlogTimeout = 1000, maxRelays * stallTimeoutPerRelay
+	// A call that the relays have not served for minFallbackDelay is stalled. It goes to the replicas after once to twice
+	// silenceDelayPerRelay for each relay of the fleet, or stallDelayPerRelay if one responds. The number of relays stands for
+	// that of the hosts, so those reach the replicas at a bounded rate, and a small fleet at once.
+	minFallbackDelay                         = 2500 * time.Millisecond
+	silenceDelayPerRelay, stallDelayPerRelay = 600 * time.Millisecond, 5 * time.Second
+	maxCountedRelays                         = 30
+	// A log that grows by minBacklogRate entries a second shows a backlog. The delay is then at least that of
+	// maxRelays, in which the replicas serve a whole fleet, even for a call near its deadline.
+	minBacklogRate = 1000
 	// After the replicas have served a call that the relays did not, calls go to both for twice as long as that has
 	// lasted, within these bounds.
 	minBypassDuration, maxBypassDuration = 10 * time.Second, 5 * time.Minute
@@ -97,7 +100,7 @@ type relayedCall struct {
 	failed []*Peer
 	// startHead is the host's head at the start of the call, or nil.
 	startHead *schema.Head
-	// awaitsHandshake is set while a call that has started without a connection may wait longer for a response.
+	// awaitsHandshake is set if the call has started without a connection.
 	awaitsHandshake bool
 	// isBypassing is set if the replicas were called from the start.
 	isBypassing bool
@@ -128,7 +131,7 @@ func (c *call) callRelays() {
 		c.scope.After(c.options.FallbackDelay, c.fallBackToReplicas)
 	default:
 		r.awaitsHandshake = c.set.findConnectedRelay() == nil
-		c.scope.After(c.limitFallbackDelay(silentFallbackDelay), c.handleRelayTimeout)
+		c.scope.After(c.limitFallbackDelay(minFallbackDelay), c.handleStall)
 	}
 }
 
@@ -141,28 +144,38 @@ func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
 	return delay - elapsed
 }
 
-// handleRelayTimeout calls the replicas if the relays are silent. One that responds at all claims that the replicas cause the delay.
-func (c *call) handleRelayTimeout() {
-	r, now := c.relayed, c.set.env.Now()
-	if !slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.connection != nil && p.connection.heardAt > c.startedAt }) {
-		if r.awaitsHandshake && len(c.exchanges) > 0 {
-			r.awaitsHandshake = false
-			c.scope.After(c.limitFallbackDelay(calling.QueueTimeoutFactor*silentFallbackDelay), c.handleRelayTimeout)
-		} else {
-			c.fallBackToReplicas()
-		}
+// areRelaysSilent is false once a relay has sent any frame since the start of the call, and so claims that the replicas cause the delay.
+func (c *call) areRelaysSilent() bool {
+	return !slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.connection != nil && p.connection.heardAt > c.startedAt })
+}
+
+// drawStallDelay returns the time until the stall has lasted once to twice duration. A final deadline shortens it if mayShorten is set.
+func (c *call) drawStallDelay(duration time.Duration, mayShorten bool) time.Duration {
+	end := min(c.startedAt, c.relayed.record.stalledSince) + backoff.Draw(c.set.env.Random, duration, 2*duration)
+	if mayShorten && c.scope.IsDeadlineFinal() {
+		return c.limitFallbackDelay(end - c.startedAt)
+	}
+	return end - c.set.env.Now()
+}
+
+// handleStall schedules the fallback to the replicas.
+func (c *call) handleStall() {
+	relayCount := time.Duration(min(c.set.relays.knownCount, maxCountedRelays))
+	if c.relayed.record.markStalled(c.startedAt); !c.areRelaysSilent() {
+		c.scope.After(c.drawStallDelay(stallDelayPerRelay*max(relayCount, maxRelays), false), c.fallBackToReplicas)
+		c.scope.After(c.drawStallDelay(stallDelayPerRelay*relayCount, true), c.fallBackUnlessBacklogged)
 		return
 	}
-	r.record.markStalled(c.startedAt)
-	drawStallEnd := func(timeout time.Duration) time.Duration {
-		return min(c.startedAt, r.record.stalledSince) + backoff.Draw(c.set.env.Random, timeout, 2*timeout)
+	if c.relayed.awaitsHandshake && len(c.exchanges) > 0 {
+		relayCount *= calling.QueueTimeoutFactor
 	}
-	c.scope.After(drawStallEnd(backlogTimeout)-now, c.fallBackToReplicas)
-	delay := drawStallEnd(stallTimeoutPerRelay*time.Duration(len(c.set.relays.peers))) - now
-	if c.scope.IsDeadlineFinal() {
-		delay = c.limitFallbackDelay(now + delay - c.startedAt)
-	}
-	c.scope.After(delay, c.fallBackUnlessBacklogged)
+	c.scope.After(c.drawStallDelay(silenceDelayPerRelay*relayCount, true), func() {
+		if c.areRelaysSilent() {
+			c.fallBackToReplicas()
+		} else {
+			c.handleStall()
+		}
+	})
 }
 
 // fallBackUnlessBacklogged calls the replicas unless verified heads show that those have been busy since the start of the call.
@@ -216,7 +229,7 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 		r.record.markStalled(c.startedAt)
 		duration := min(max(2*(now-r.record.stalledSince), minBypassDuration), maxBypassDuration)
 		r.record.bypassEnd = now + backoff.AddJitter(c.set.env.Random, duration)
-	case !peer.isRelay || refusal != nil && refusal.Code.Temporary():
+	case !peer.isRelay || refusal != nil && refusal.Code.Temporary() || errors.Is(err, transport.ErrHandshakeRefused):
 	case !slices.Contains(r.failed, peer):
 		maxFailures := len(c.set.relays.peers)
 		if peer.getConnectionState() == calling.Connected { // Further relays would exceed the connections of a host.

@@ -316,7 +316,14 @@ func (c *Caller[K]) isUnresponsive(r *replicaState[K]) bool {
 // exceedsConnectionLimit reports whether a dial of r would replace one of f+1 connections too soon after
 // the last replacement. One of those replicas is correct, so the cause is probably the whole cluster's.
 func (c *Caller[K]) exceedsConnectionLimit(r *replicaState[K]) bool {
-	return c.needsDial(r) && c.hasEnoughConnections() && !c.awaitTime(c.nextReplacementAt)
+	return c.needsDial(r) && (c.hasSpareRelayConnection() || c.hasEnoughConnections() && !c.awaitTime(c.nextReplacementAt))
+}
+
+// hasSpareRelayConnection reports whether over f+1 connections are open or being dialled. Relays that are silent because
+// they are saturated must not get further handshakes. It schedules a dispatch, since an idle connection closes without one.
+func (c *Caller[K]) hasSpareRelayConnection() bool {
+	isOpen := func(r *replicaState[K]) bool { return !c.needsDial(r) && !r.isFull() }
+	return c.config.SilenceTimeout > 0 && c.countReplicas(isOpen) > c.maxFaulty+1 && !c.awaitTime(c.getNow()+dialCost)
 }
 
 // closeSurplusConnection precedes a dial. With f+1 connections it closes the least preferred idle one.

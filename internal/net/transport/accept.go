@@ -16,6 +16,10 @@ import (
 // acceptRetryInterval is the pause after a failed accept, as when the process is out of files.
 const acceptRetryInterval = 50 * time.Millisecond
 
+// A client's handshake waits for a worker for at most this fraction of its timeout. After a longer wait the client would
+// give up during the key exchange, and under a lasting overload no handshake would complete.
+const handshakeQueueDivisor = 3
+
 func (s *Server) acceptConnections() {
 	for {
 		conn, err := s.listener.Accept()
@@ -134,6 +138,11 @@ func (h *inboundHandshake) admitClient(hello *tls.ClientHelloInfo, source string
 		return fmt.Errorf("replica has its maximum of %d client connections", s.admission.maxClients)
 	}
 	h.client, h.release = client, release
+	ctx, cancel := context.WithTimeout(ctx, s.config.timeouts.clientHandshake/handshakeQueueDivisor)
+	defer cancel()
+	if s.admission.relays.connectionCount.Load() > 0 {
+		return s.admission.directCPU.acquireWorker(ctx, fairshare.PriorityConnection, source, h.socket)
+	}
 	return s.admission.clientCPU.acquireWorker(ctx, fairshare.PriorityConnection, source, h.socket)
 }
 

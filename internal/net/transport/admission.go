@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/httpserver"
@@ -18,6 +19,8 @@ const (
 	// reservedFileCount is the part of the file limit that neither clients nor the HTTP listeners use.
 	reservedFileCount = 1024
 	httpListenerCount = 2
+	// directHandshakeInterval leaves those handshakes about a fifth of a core.
+	directHandshakeInterval = time.Millisecond
 )
 
 // admission bounds inbound connections. Peers and clients share nothing once the ClientHello has
@@ -38,7 +41,10 @@ type admission struct {
 	unidentifiedReserve int
 	// peerCPU runs the handshakes of peers, and clientCPU the handshakes and reads of clients.
 	peerCPU, clientCPU *workerPool
-	output             congestionMeter
+	// directCPU runs the handshakes of hosts while a granted relay is connected. Those hosts have another path, and
+	// a whole fleet of them must not slow the replica so much that the rest follow.
+	directCPU *workerPool
+	output    congestionMeter
 }
 
 func newAdmission(maxClients int) *admission {
@@ -53,6 +59,7 @@ func newAdmission(maxClients int) *admission {
 		maxClients:          maxClients,
 		peerCPU:             newWorkerPool(cpuCount),
 		clientCPU:           newWorkerPool(cpuCount),
+		directCPU:           &workerPool{maxWorkerCount: 1, pause: directHandshakeInterval},
 	}
 }
 

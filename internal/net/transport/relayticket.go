@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -51,8 +52,9 @@ type relaySlots struct {
 
 // A relayAdmission holds the slots of each key that has had a valid ticket while it was granted.
 type relayAdmission struct {
-	slots        sync.Map // of *relaySlots, by key
-	spentTickets spentTickets[schema.PublicKey]
+	slots           sync.Map // of *relaySlots, by key
+	spentTickets    spentTickets[schema.PublicKey]
+	connectionCount atomic.Int64
 }
 
 // admitRelayTicket returns the slots that protocols selects, or nil.
@@ -76,6 +78,11 @@ func (h *inboundHandshake) confirmRelay() error {
 		return errors.New("client has presented the ticket of another key")
 	}
 	h.release()
-	h.release = h.relay.connections.Add(h.socket.RemoteAddr(), maxRelayConnections, h.client.evict)
+	release, count := h.relay.connections.Add(h.socket.RemoteAddr(), maxRelayConnections, h.client.evict), &h.server.admission.relays.connectionCount
+	count.Add(1)
+	h.release = sync.OnceFunc(func() {
+		release()
+		count.Add(-1)
+	})
 	return nil
 }

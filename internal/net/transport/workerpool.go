@@ -16,6 +16,8 @@ type job func() (cost int64)
 // runnable goroutines would queue ahead of the replica's own.
 type workerPool struct {
 	maxWorkerCount int
+	// pause follows each job that has a cost.
+	pause time.Duration
 
 	mutex       sync.Mutex
 	jobs        fairshare.Queue[job]
@@ -43,6 +45,9 @@ func (p *workerPool) runJobs() {
 		run, priority := p.jobs.Pop()
 		p.mutex.Unlock()
 		cost := run()
+		if p.pause > 0 && cost > 0 {
+			time.Sleep(p.pause)
+		}
 		p.mutex.Lock()
 		p.jobs.Charge(priority, cost)
 	}
@@ -59,9 +64,10 @@ func (p *workerPool) acquireWorker(ctx context.Context, priority fairshare.Prior
 		select {
 		case started <- struct{}{}:
 			<-finished
+			return int64(time.Since(start))
 		case <-ctx.Done():
+			return 0
 		}
-		return int64(time.Since(start))
 	})
 	select {
 	case <-started:
