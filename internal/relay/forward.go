@@ -19,6 +19,8 @@ const (
 	maxBacklogBytes, requestOverhead = 256 << 20, 512
 	// maxLightLoad is the number of unanswered requests from which a relay declines hedges.
 	maxLightLoad = 256
+	// It also declines them if a request has taken the replicas maxLightLatency, and none less, in the last latencyPeriod.
+	maxLightLatency, latencyPeriod = time.Second, 2 * time.Second
 	// At a light load, a forwarded request continues for cancellationDelay after its host has cancelled it. Otherwise the
 	// results of the host's other relay would keep this one from noticing an entry replica that discards requests.
 	cancellationDelay = 2 * time.Second
@@ -33,6 +35,8 @@ type forwarder struct {
 	window  *fairWindow[*forwardedRequest]
 	backlog fairshare.Budget[string]
 	stats   ForwardingStats
+	// These are latencyPeriod after the last commit that took less than maxLightLatency, and the last that took more.
+	fastUntil, slowUntil time.Duration
 }
 
 // ForwardingStats describes the requests of hosts.
@@ -70,7 +74,16 @@ func (f *forwarder) getStats() ForwardingStats {
 
 // isLoaded ignores the backlog of a few other hosts, so that those cannot take the second path from the rest.
 func (f *forwarder) isLoaded(r *forwardedRequest) bool {
-	return f.window.getLoad(r.account) >= maxLightLoad
+	now := f.host.Now()
+	return f.window.getLoad(r.account) >= maxLightLoad || now < f.slowUntil && now >= f.fastUntil
+}
+
+func (f *forwarder) observeCommit(sentAt time.Duration) {
+	if now := f.host.Now(); now-sentAt < maxLightLatency {
+		f.fastUntil = now + latencyPeriod
+	} else {
+		f.slowUntil = now + latencyPeriod
+	}
 }
 
 func (r *forwardedRequest) getCharge() int { return len(r.message.Request) + requestOverhead }
@@ -87,7 +100,7 @@ func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 		c.Refuse(schema.Refuse(schema.Malformed, "call %d is still pending", c.CallID))
 	case message.IsHedge && f.isLoaded(r):
 		f.stats.Declined++
-		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay takes no hedge with %d requests in progress", maxLightLoad))
+		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay is loaded, and takes no hedge"))
 	case !f.backlog.Reserve(r.account, r.getCharge(), maxBacklogBytes):
 		f.stats.Declined++
 		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay has a backlog of %d requests, and the host's share is full", f.window.queuedCount))
@@ -143,7 +156,7 @@ func (f *forwarder) finishRequest(r *forwardedRequest, reply protocol.Message, c
 }
 
 func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
-	r, store, sentEpoch := started.value, f.host.Trust, f.host.Trust.GetChain().Epoch()
+	r, store, sentEpoch, sentAt := started.value, f.host.Trust, f.host.Trust.GetChain().Epoch(), f.host.Now()
 	peers.Call(f.host.Peers, r.scope, peers.Options{IsRedundant: true}, &r.message, func(reply *protocol.Committed) (*protocol.Committed, error) {
 		return reply, submit.VerifyForwarded(store, sentEpoch, r.message.Request, reply)
 	}, func(reply *protocol.Committed, err error) {
@@ -152,6 +165,7 @@ func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
 		}
 		switch rejection := f.host.Peers.GetRejection(err); {
 		case err == nil:
+			f.observeCommit(sentAt)
 			if store.ObserveHead(&reply.Receipt.Head); !r.isCancelled {
 				f.stats.Latency.Observe(f.host.Now() - r.arrivedAt)
 			}

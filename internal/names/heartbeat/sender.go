@@ -32,6 +32,9 @@ const (
 	retryDelay       = Interval / 8
 	// rankLifetime bounds how long heartbeats keep a connection to a replica that is not the preferred one.
 	rankLifetime = 10 * time.Minute
+	// A member that has answered a datagram is not dialled for datagramLifetime. Its silence then shows an overload or an
+	// outage, which a whole fleet's handshakes would prolong.
+	datagramLifetime = 10 * time.Minute
 )
 
 // A Cluster carries the rounds of a Sender. No method calls its callback before it has returned.
@@ -68,6 +71,8 @@ type Sender struct {
 	// of the last round. Failed ones come last, so that a relay cannot steer every round to a liar.
 	fallbackAt        time.Duration
 	unreached, failed []schema.MemberID
+	// datagramExpiry holds, for each member that has answered a datagram, the time until which it is no candidate.
+	datagramExpiry map[schema.MemberID]time.Duration
 }
 
 // Start sends heartbeats from delay on, until scope is cancelled.
@@ -180,6 +185,10 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 		if wire.Unmarshal(payload, &answer) != nil || answer.Round != column.Round || len(answer.Acks) != len(column.Rows) {
 			return
 		}
+		if d.datagramExpiry == nil {
+			d.datagramExpiry = map[schema.MemberID]time.Duration{}
+		}
+		d.datagramExpiry[d.membership.Members[position].ID] = d.Scheduler.Now() + datagramLifetime
 		d.direct, d.reached = d.direct.merge(d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)), d.reached|1<<position
 		if d.hasReachedAll() || d.isDeliveredWithoutFallback() {
 			scope.Close()
@@ -228,7 +237,7 @@ func (d *delivery) updateFallback() {
 	}
 	d.unreached = nil
 	for position, member := range d.membership.Members {
-		if !d.reached.contains(position) {
+		if !d.reached.contains(position) && d.createdAt >= d.datagramExpiry[member.ID] {
 			d.unreached = append(d.unreached, member.ID)
 		}
 	}
