@@ -63,6 +63,21 @@ A relay that says "the replicas are busy" may be lying, and the host cannot tell
 4. *A certificate's expiry is such a deadline too.* Two of 150 random histories with lying relays failed at a lifetime and a retention of 10 s: the relays had withheld a result until its entry was
    pruned. That showed two faults. A short certificate could expire during the wait, and the replicas' refusal of a pruned commit was reported as a rejection, although this call had changed the log.
 
+## The fallback must not feed the overload
+
+100,000 hosts that started at once on one machine collapsed for five minutes and did not recover. Saturated relays looked silent, hosts fell back after 2.5 s, and 46% of a replica went
+into handshakes, which made the relays slower still. 6,000 hosts confined to four contended cores reproduce it:
+
+| | Relay dials | Replica dials |
+|---|---|---|
+| Fixed delays | 27,935 | 72,297 |
+| Delays in proportion to the number of relays, at most three relay connections, handshakes shed after 5 s in the queue | 17,999 | 46,275, none of them for a call |
+
+The rest were those of heartbeats, which dial a member that has not answered a datagram. That path exists for networks without UDP, so a member that has answered one in the last ten minutes
+is no longer dialled. 4,502 of the relay dials were third relays of requests whose hedge a relay had accepted: it was slow with few requests in progress, so it now also declines by latency.
+
+The price is that relays which all lie can hold a request of a fleet with 30 relays for up to five minutes. A certificate's expiry and a command's deadline still shorten that.
+
 ## Relays fail together
 
 The policy for replicas assumes that at most f fail. Reusing it for relays saved a second implementation, and needed these changes, each found in a trace:

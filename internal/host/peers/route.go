@@ -160,16 +160,16 @@ func (c *call) drawStallDelay(duration time.Duration, mayShorten bool) time.Dura
 
 // handleStall schedules the fallback to the replicas.
 func (c *call) handleStall() {
-	relayCount := time.Duration(min(c.set.relays.knownCount, maxCountedRelays))
+	relayCount := min(c.set.relays.knownCount, maxCountedRelays)
 	if c.relayed.record.markStalled(c.startedAt); !c.areRelaysSilent() {
-		c.scope.After(c.drawStallDelay(stallDelayPerRelay*max(relayCount, maxRelays), false), c.fallBackToReplicas)
-		c.scope.After(c.drawStallDelay(stallDelayPerRelay*relayCount, true), c.fallBackUnlessBacklogged)
+		c.scope.After(c.drawStallDelay(stallDelayPerRelay*time.Duration(max(relayCount, maxRelays)), false), c.fallBackToReplicas)
+		c.scope.After(c.drawStallDelay(stallDelayPerRelay*time.Duration(relayCount), true), c.fallBackUnlessBacklogged)
 		return
 	}
 	if c.relayed.awaitsHandshake && len(c.exchanges) > 0 {
 		relayCount *= calling.QueueTimeoutFactor
 	}
-	c.scope.After(c.drawStallDelay(silenceDelayPerRelay*relayCount, true), func() {
+	c.scope.After(c.drawStallDelay(silenceDelayPerRelay*time.Duration(relayCount), true), func() {
 		if c.areRelaysSilent() {
 			c.fallBackToReplicas()
 		} else {

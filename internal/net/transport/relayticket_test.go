@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"testing"
+	"time"
 
+	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
@@ -53,5 +55,25 @@ func TestRelayTicketIsUselessToAnotherKeyAndWorksOnce(t *testing.T) {
 		if n.admitRelayTicket([]string{invalid}) != nil {
 			t.Errorf("a ticket that is %s has selected the relay's slots", name)
 		}
+	}
+}
+
+func TestHostsHandshakeIsShedOnlyWhileARelayIsConnected(t *testing.T) {
+	t.Parallel()
+	n, _ := newEchoNode(t)
+	relayKey := generateKey()
+	n.config.IsRelay = func(key schema.PublicKey) bool { return key == schema.PublicKeyOf(relayKey) }
+	n.config.timeouts.clientHandshake = 6 * time.Second
+	startNodes(n)
+	n.admission.directCPU.pushJob(fairshare.PriorityConnection, "other hosts", func() int64 {
+		<-t.Context().Done()
+		return 0
+	})
+	requireEcho(t, n.dialAsClient(nil), []byte{1})
+	relay := testutil.Must(Dialer(nil).DialAsRelay(t.Context(), n.entry.Addresses[0], relayKey, n.config.Genesis))
+	t.Cleanup(relay.Close)
+	requireEcho(t, relay, []byte{1})
+	if _, err := Dial(t.Context(), n.entry.Addresses[0], nil); !errors.Is(err, ErrHandshakeRefused) {
+		t.Errorf("dial behind a full queue returned %v, expected %v", err, ErrHandshakeRefused)
 	}
 }
