@@ -31,3 +31,8 @@ a simulated fleet has one set of tables. A table takes 105 kB and 0.5 ms, so a k
 I had not expected the last row. The replicas' code hardly changed: probably they share cores with the generator's threads, and get fuller batches from a generator that keeps up.
 
 A longer wait for a shared request signature, up to 1 s in place of 250 ms, changed neither the client's signing (3.2 µs) nor a replica's checks (2 µs).
+
+Two more ideas gained too little for their code, and are not in the history. An inversion with `math/big` took a signature from 17 to 15 µs, and a window of 6 bits added nothing measurable.
+Growing a job's stack before it starts took stack copies from 7 to 4 µs.
+
+What remains is flat. Of 230 µs on a busy machine, the signature takes 30, the receipt 21, X.509 parsing 18 and the host's own signatures 19. The event loop takes 67, and sockets, the collector and the generator's goroutines the rest.
