@@ -96,12 +96,13 @@ func (f *Frontend) checkSubmissions(chunk []*submission, done func()) {
 		}
 		refusals = checkAgainstView(view, chunk, sweepStart)
 	}, func() {
+		servingRefusal := f.CheckServing()
 		for j, s := range chunk {
 			if s.needsCurrentView(refusals[j]) {
 				f.releaseTickets(s, false)
 				f.unconfirmed = append(f.unconfirmed, s)
 			} else {
-				f.admitSubmission(s, refusals[j])
+				f.admitSubmission(s, refusals[j], servingRefusal)
 			}
 		}
 		f.confirmRefusals()
@@ -144,10 +145,10 @@ func computeUrgency(view *state.View, operation schema.Operation) time.Duration 
 	return newInstanceDeadline
 }
 
-// admitSubmission takes the result of the checks. A submission that has already had its turn enters the window.
-func (f *Frontend) admitSubmission(s *submission, refusal *schema.Refusal) {
+// admitSubmission takes the results of the checks and of CheckServing. A submission that has already had its turn enters the window.
+func (f *Frontend) admitSubmission(s *submission, refusal, servingRefusal *schema.Refusal) {
 	if refusal == nil && !s.IsControl() {
-		refusal = f.CheckServing()
+		refusal = servingRefusal
 	}
 	if refusal == nil {
 		refusal = f.chargeAuthor(s)

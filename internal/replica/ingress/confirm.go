@@ -28,7 +28,7 @@ func (f *Frontend) confirmRefusals() {
 	admitSubmissions := func(refusals []*schema.Refusal) {
 		f.confirming = nil
 		for j, s := range submissions {
-			f.admitSubmission(s, refusals[j])
+			f.admitSubmission(s, refusals[j], f.CheckServing())
 		}
 		f.confirmRefusals()
 		f.fillWindow()

@@ -1,11 +1,11 @@
 package ordering
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -64,13 +64,14 @@ func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Ba
 		parsed = new(state.Batch) // every replica executes it as the null batch
 	}
 	batch := &Batch{Slot: proposal.Slot, digest: proposal.Digest, proposer: parsed.Proposer, time: parsed.Time}
-	for _, encoded := range parsed.Requests {
-		digest := sha256.Sum256(encoded)
-		r := e.findVerified(digest)
-		if r == nil {
-			r = &Request{Encoded: encoded, Digest: digest}
+	batch.requests, batch.Digests = make([]*Request, len(parsed.Requests)), make([]schema.Hash, len(parsed.Requests))
+	batchhash.Sum256(batch.Digests, parsed.Requests)
+	unknown := make([]Request, len(parsed.Requests)) // They all end with the batch, so one allocation retains nothing.
+	for i, digest := range batch.Digests {
+		if batch.requests[i] = e.findVerified(digest); batch.requests[i] == nil {
+			unknown[i] = Request{Encoded: parsed.Requests[i], Digest: digest}
+			batch.requests[i] = &unknown[i]
 		}
-		batch.requests, batch.Digests = append(batch.requests, r), append(batch.Digests, digest)
 	}
 	e.verifyBatch(batch, sender)
 	if len(e.prepared) == maxPreparedBatches {

@@ -1,11 +1,11 @@
 package ordering
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/state"
@@ -24,12 +24,13 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 	if !p.Executor.verifier.hasCapacity(from) {
 		return
 	}
-	var unverified []*Request
+	now, digests, unverified := p.Scheduler.Now(), make([]schema.Hash, len(encodings)), make([]*Request, 0, len(encodings))
+	batchhash.Sum256(digests, encodings)
 	for index, encoded := range encodings {
-		if !p.waste.Admit(p.Scheduler.Now(), from, len(encoded)) {
+		if !p.waste.Admit(now, from, len(encoded)) {
 			continue
 		}
-		digest, location := sha256.Sum256(encoded), bundle.Location{Bundle: bundleDigest, Index: uint16(index)}
+		digest, location := digests[index], bundle.Location{Bundle: bundleDigest, Index: uint16(index)}
 		if known := p.Executor.findVerified(digest); known != nil {
 			if bundleDigest != (schema.Hash{}) {
 				known.location = location
