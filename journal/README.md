@@ -113,6 +113,9 @@ choice. Entries record what was true when they were written. Current figures are
 - [Resolvers on the calling policy](resolver-load.md)
 - [The bytes of a sync](sync-bytes.md)
 - [Pacing syncs without a configured bandwidth](sync-pacing.md)
+- [Overload of syncs: two rules in place of pacing and hedge admission](sync-overload.md)
+- [What a sync costs in the large fleet, and its roofline](sync-roofline.md)
+- [Mirrors: the changes of each batch, and pages](mirror-steps-and-pages.md)
 - [A backlog leaves in the order of the name trie](backlog-sweep.md)
 - [Dead hosts: heartbeats as nonces, MACs, and votes for one instant](dead-hosts.md)
 - [Sections of a service: withdrawn endpoints, ports, datacenters and aliases](name-sections.md)

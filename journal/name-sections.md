@@ -20,7 +20,7 @@ A resolver of the first release skips a leaf with trailing bytes, and counts it 
 | A flag on withdrawn leaves, which resolvers filter | A sample can be all withdrawn while the service is not, which gives a false NXDOMAIN. "Unless none would remain" cannot be decided from a sample. |
 | A list of down hosts that resolvers join with endpoints | Every resolver would hold 13,000 leaves after the loss of a datacenter, and leaves name no host. |
 | The datacenter in the key | Released agents compute the key of an instance, and would find none. |
-| Fetch the whole service to find local endpoints | Each resolver pays for all the churn of a large service. It remains the fallback for ports and aliases under `local_services`. |
+| Fetch the whole service to find local endpoints | Each resolver pays for all the churn of a large service. Before state version 4 it remains the fallback for ports and aliases under `local_services`. |
 | **Further subtrees, which the state machine maintains** | Chosen. |
 
 ## Decision
@@ -39,6 +39,16 @@ each resolver had all of 10 local endpoints. With 100 local ones, the busiest wa
 An alias is granted as `@wiki` in the list of services. A field of its own would have needed a second kind of scope for
 operators. The prefix `alias:` was rejected, since the scope `a*` would cover it. Caddy and lego renew under the common name, while servers
 authorize by it, so an alias is the common name only in an ACME order that will be renewed under it.
+
+## Ports and aliases by datacenter
+
+Their subsets were drawn from all datacenters, so with 10 local endpoints of 910, seven hosts in ten got no local one. Version 4 gives both a section for each datacenter, under the
+rule of the members: from 49 on. That doubles the port and alias leaves of a large service, and the raise of the version writes them in one batch.
+
+| Option that lost | Why |
+|---|---|
+| Watch all endpoints of the port or alias | The largest service of 1,000,000 instances has 50,000: 1 MB for the first sync, and all its churn for each host. |
+| The local members, and then the port leaf of each | 32 further selectors, which change with every move of the window. It does not work for an alias. |
 
 ## What went wrong
 

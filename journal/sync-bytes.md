@@ -20,7 +20,7 @@ replica served 5,700 syncs a second with half a core and 8,500 with 0.7, and its
 
 ## Options
 
-`go run ./tools/syncmodel -alternatives` estimates them on the real trie. The figures are kB/s at 0.8 s, **without the header's 1.75**.
+`go run ./tools/syncmodel -alternatives`, as of 846c52b0, estimates them on the real trie. The figures are kB/s at 0.8 s, **without the header's 1.75**.
 
 | Changes a second | Proofs, packed | Idle names in every fourth sync | Tree of the changed services | List of all changes |
 |---|---|---|---|---|

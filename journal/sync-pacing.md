@@ -1,5 +1,7 @@
 # Pacing syncs without a configured bandwidth
 
+[Two simpler rules](sync-overload.md) have replaced these.
+
 ## Problem
 
 [The earlier rules](resolver-load.md) stretched the interval above 12 MB/s of deltas and evicted names above 80. Both numbers guess at the hardware: an idle

@@ -12,6 +12,6 @@
 | Always watch both sections | It doubles the selectors of the small services, which are most. |
 | Only the local endpoints, as DNS gives | A channel would have nowhere to go when they are unreachable. |
 
-A named port and an alias have no section for each datacenter. Their subsets are only ordered.
+A named port and an alias have [such sections](../../name-sections.md#ports-and-aliases-by-datacenter) from state version 4 on.
 
 **Tests.** `watch_test.go` in `client`, and `TestChannelOfALargeServiceDialsALocalEndpointFirst` in `client/grpcresolver`.

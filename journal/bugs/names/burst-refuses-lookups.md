@@ -1,4 +1,4 @@
-# Open: a burst from 40,000 hosts gets lookups refused
+# A burst from 40,000 hosts got lookups refused
 
 **Found by** the developers of [hedge admission](../../hedge-admission.md): 160,000 requests at once had 1.8% of lookups refused.
 
@@ -10,4 +10,7 @@ at a fixed throughput, two in flight double a latency of 3 s, and then no reply 
 **160,000 requests in 10 minutes** refused none of 30 million lookups, with 1,000 hosts, 300 resolvers and two liars in the second half. A run with 1,000 resolvers and
 200,000 lookups a second saturated its generator, and refused 0.1% within 33 s in which the machine was overloaded threefold.
 
-**Test.** `TestKnownBugBurstKeepsAResolverStale`, an expected failure.
+**Fix.** Hosts sync through relays, which a replica serves ahead of other resolvers, and whose cost to it is [one encoding of each batch](../../mirror-steps-and-pages.md).
+A resolver whose every sync takes 3 s is still stale at times. A server now [refuses further resolvers](../../sync-overload.md) before its syncs take that long.
+
+**Tests.** `BurstKeepsNoResolverOfARelayStale` and `SaturatedServerKeepsItsResolversFreshAndTakesNoFurtherOne` in `names` replace the expected failure, which delayed every reply by 3 s.

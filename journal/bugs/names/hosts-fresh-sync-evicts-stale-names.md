@@ -11,8 +11,10 @@ Each is sent once. Adding all in one sync was not built: on a slow link that rep
 
 **Cost.** The transfer takes a second for 20 names, or [for 120 endpoints](marks-inherited-names-stall-slow-link.md).
 
-**Still open.** A name is uncached if the next outage begins before its refresh, or if that refresh fails: `names.KnownBugShortQuorumEvictsNamesOfTheFallback`.
-Repeating the query would not cover the outage. The fallback's view would have to outlive the fresh sync.
-fd2bb02a built that, by serving the queued records until their refresh. It was reverted, because [stale answers then went back](stale-answer-returns-to-inherited-record.md).
+**The remainder.** A name was still uncached if the next outage began before its refresh, or if that refresh failed.
+fd2bb02a served the queued records until their refresh. It was reverted, because [stale answers then went back](stale-answer-returns-to-inherited-record.md).
 
-**Test.** `names.NamesOfTheFallbackStayCachedAfterAFreshSync`.
+They are served again now, with the rule that fd2bb02a lacked: before the resolver or a later fallback publishes a view, it drops each inherited record whose query that view can answer,
+also by derivation. A record is therefore served only if no newer answer to its query has been possible. Serving it only after a failed sync was not built: each lookup would wait 3 s.
+
+**Tests.** `NamesOfTheFallbackStayCachedAfterAFreshSync`, `ShortQuorumKeepsTheNamesOfTheFallback` and `StaleAnswerNeverReturnsToAnInheritedRecord` in `names`.

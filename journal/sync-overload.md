@@ -1,0 +1,47 @@
+# Overload of syncs: two rules in place of pacing and hedge admission
+
+## Problem
+
+Seven replicas served 40,000 resolvers by rationing: [five pacing rules](sync-pacing.md), three limits that made resolvers evict names, a spreader, and [hedge admission](hedge-admission.md)
+with three urgencies. That was about 600 lines, and it left two bugs: a burst [refused lookups](bugs/names/burst-refuses-lookups.md), and a loaded replica's declines let
+[a liar hold its hosts](bugs/names/liar-holds-hosts-under-load.md). Relays remove the load, but a relay can be overloaded too, and if all relays fail, 100,000 hosts reach the replicas.
+
+## Rules
+
+A resolver has one sync in flight. If its server needs T to answer all its resolvers once, it is fresh while T and its own latency add up to less than 4.9 s.
+
+1. **The interval is 800 ms plus the time that this reply has waited for a worker**, up to 2 s. It is 2 s if TCP delivers late. This has no state. A resolver that returns later by its wait finds a shorter queue, so 4,000 that
+   arrive together spread within two cycles, and the interval returns to 800 ms as soon as the queue is gone.
+2. **A server with 2,048 resolvers and a wait of 800 ms, or a late link, takes no further one.** A sync that spells out its selection comes from elsewhere, so the rule needs no flag. Granted relays are exempt, and keep their own queue.
+
+In virtual time, 10,000 resolvers arrive at a server that builds 2,560 replies a second. Those that it takes stay fresh (`TestSaturatedServerKeepsItsResolversFreshAndTakesNoFurtherOne`).
+
+No server declines a hedge any more, so the resolver limits them. It waits 1.5 times its last latency, or the wait that the server has stated, but only as long as a reply of that latency could still be in time. Each hedge has a nonce of its own.
+With the first attempt's nonce, a hedge that won after 1.4 s gave a view that was already that old, and the next sync came too late.
+
+Longest staleness behind one or two liars that are silent, slow, refuse, or race the hedge; virtual time, three seeds of 180 s:
+
+| Latency of the correct replicas | 0.5 s | 0.9 s | 1.8 s |
+|---|---|---|---|
+| Hedge admission | 0 | 0.1 s | 11 s |
+| Now | 0 | 0 | 0, but 1.35 s in one of 21 cases |
+
+In that case two liars start to refuse at the moment when the latency jumps from 40 ms, and the sync's timeout of 3 s ends the third attempt just before its reply. Postponing that timeout while the view is fresh ended it, and
+made a cut link between two sites refuse lookups, since the sync then stayed with three replicas that had no quorum. I kept the timeout.
+
+## Costs
+
+- Above a latency of 1.4 s at an interval of 2 s, a resolver cannot wait for its primary and still reach another in time, so it hedges every sync. Rule 2 stops that at a large server. At one with fewer than 2,048 resolvers, the load can triple.
+- A saturated server still leaves a liar its hosts. That needs over 10,000 hosts without working relays.
+- Without relays, 40,000 hosts used to get evictions and about 2% refusals in a burst. Now some get refusals for as long as the overload lasts, and the others keep all their names.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Keep the pacer, with one signal | Not built. Resolvers that start together stay together, so their queue would hold the interval at 2 s at 40% load. The old pacer needed its reservations for that. |
+| A fixed limit on a replica's resolvers | Not built. It refuses hosts that an idle replica could serve, and the heartbeats of hosts of state version 3 with them. |
+| Send a nonce every interval, without waiting for the reply | Not built. It would survive a constant delay of 4 s. But on a full link two replies in flight double the latency, and each new head would need a proof from one that the resolver has not seen yet. |
+| Delete the priority of relays too | A relay's round would wait behind the hosts of failed relays, and make its own hosts stale. |
+
+Eviction remains where only the host knows the cause: its own link is too slow for its replies.
