@@ -23,7 +23,7 @@ const (
 
 // isLinkTooSlow reports whether the host's link needs so long for reply that only fewer names keep the resolver fresh.
 func (e *exchange) isLinkTooSlow(reply *update, latency time.Duration) bool {
-	return reply.refreshInterval <= RefreshInterval+cohortInterval && latency > maxRefreshInterval/2 && reply.replyLength > minLargeReplyLength &&
+	return reply.refreshInterval <= busyRelayInterval && latency > maxRefreshInterval/2 && reply.replyLength > minLargeReplyLength &&
 		len(e.added) < len(e.base.subscribed)
 }
 

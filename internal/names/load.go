@@ -14,6 +14,9 @@ const (
 	maxQueueDelay = 800 * time.Millisecond
 	// minResolverCount resolvers are admitted however slow the server is, since so few cannot be the cause.
 	minResolverCount = 2048
+	// From minBusyResolverCount resolvers on, a relay asks for busyRelayInterval. That saves it a fifth of its work, and
+	// leaves 400 ms of the 1.5 s in which a change should reach every host. See journal/sync-roofline.md.
+	minBusyResolverCount, busyRelayInterval = 1000, 1100 * time.Millisecond
 )
 
 var errSaturated = protocol.RefuseFor(maxRefreshInterval, schema.Overloaded, "server is saturated, and takes no further resolver")
@@ -34,10 +37,13 @@ func (s *Server) isSaturated() bool {
 // chooseInterval returns the interval for a resolver whose reply has waited for queueDelay. If it returns that much later, it
 // finds the queue empty or no longer, so resolvers that have arrived together spread by themselves.
 func (s *Server) chooseInterval(queueDelay time.Duration) time.Duration {
+	interval := RefreshInterval
 	if s.config.IsCongested() {
 		return maxRefreshInterval
+	} else if s.isRelay && s.sessionCount >= minBusyResolverCount {
+		interval = busyRelayInterval
 	}
-	return min(RefreshInterval+queueDelay.Truncate(cohortInterval), maxRefreshInterval)
+	return min(interval+queueDelay.Truncate(cohortInterval), maxRefreshInterval)
 }
 
 func (s *Server) isPaced() bool { return s.chooseInterval(s.getQueueDelay()) > RefreshInterval }

@@ -39,7 +39,7 @@ type crowd struct {
 	maxAge, maxLatency time.Duration
 }
 
-func (f *fixture) joinCrowd(c *crowd, server *names.Server, count int) {
+func (f *fixture) joinCrowd(c *crowd, server interface{ NewSession() *names.Session }, count int) {
 	for range count {
 		session, request := server.NewSession(), &names.SyncRequest{Nonce: new(schema.Hash), Held: new(names.HeldSelection)}
 		var previousStart time.Duration
@@ -76,6 +76,23 @@ func TestResolversThatArriveTogetherSpreadWithoutALongerInterval(t *testing.T) {
 	c.maxLatency = 0
 	if f.clock.RunFor(2 * time.Second); firstLatency < 300*time.Millisecond || c.maxLatency > 260*time.Millisecond || server.Stats().RefreshInterval != names.RefreshInterval {
 		t.Errorf("latency has gone from %v to %v at an interval of %v, expected 260ms at most, at 800ms", firstLatency, c.maxLatency, server.Stats().RefreshInterval)
+	}
+}
+
+func TestBusyRelayDelaysNoChangeByMoreThanItsLongerInterval(t *testing.T) {
+	t.Parallel()
+	f, relays := newRelayFixture(t, 1)
+	f.joinCrowd(new(crowd), relays[0], 1000)
+	f.requireCurrent("web")
+	for range 10 {
+		f.clock.RunFor(130 * time.Millisecond)
+		f.Commit()
+		if !f.clock.RunUntil(1250*time.Millisecond, func() bool { return f.resolver.Status().Head.Size == f.Log.Head.Size }) {
+			t.Fatal("a change has taken over 1.25s")
+		}
+	}
+	if interval := relays[0].Stats().RefreshInterval; interval != 1100*time.Millisecond {
+		t.Errorf("interval is %v, expected 1.1s", interval)
 	}
 }
 

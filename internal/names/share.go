@@ -47,7 +47,7 @@ func (s *Server) queueSettled(pending *pendingSync) {
 // finishBuild charges the share of built, and queues its next sync unless that reply has overdrawn it.
 func (s *Server) finishBuild(built *pendingSync) {
 	owner, now, length := built.session.share, s.config.Scheduler.Now(), len(built.payload)
-	if built.refusal != nil && built.refusal.Code == schema.Conflict {
+	if built.refusal != nil && !built.refusal.Code.Temporary() {
 		length = MaxDeltaLength // the work was done before the limit stopped it
 	}
 	owner.limit.addCost(now, byteCost*time.Duration(length))

@@ -210,7 +210,7 @@ func countKeysUpTo(n trie.Node, last *trie.Key) (count int) {
 // Apply applies untrusted steps to m and then, unless m is complete, page. It returns the Mirror that has root, or an error.
 // OnStep, unless nil, gets the result of each step of a complete Mirror, which only its own root authenticates.
 func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep func(trie.Trie)) (*Mirror, error) {
-	editor, changeCount := m.Trie.Edit(), 0
+	editor, changeCount := &changeReader{Editor: m.Trie.Edit()}, 0
 	var last *trie.Key
 	if !m.IsComplete {
 		last = cmp.Or(m.GetLastKey(), new(trie.Key))
@@ -219,7 +219,7 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 		if changeCount += changes.Count(); changeCount > MaxChanges {
 			return nil, fmt.Errorf("update of a mirror has more than %d changes", MaxChanges)
 		}
-		if err := changes.applyTo(editor, last); err != nil {
+		if err := editor.applyChanges(changes, last); err != nil {
 			return nil, err
 		}
 		if onStep != nil && m.IsComplete {
@@ -234,7 +234,7 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	case page.Leaves.Count() > PageSize || len(page.Rest) > 0 && page.Leaves.SetCount < PageSize:
 		return nil, fmt.Errorf("page has %d leaves, expected %d unless it is the last", page.Leaves.Count(), PageSize)
 	default:
-		if err := page.Leaves.applyTo(editor, nil); err != nil {
+		if err := editor.applyChanges(&page.Leaves, nil); err != nil {
 			return nil, err
 		}
 		rest = page.Rest
@@ -249,21 +249,27 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	return next, nil
 }
 
-// applyTo skips the keys above last, unless that is nil.
-func (c *Changes) applyTo(editor *trie.Editor, last *trie.Key) (err error) {
+// A changeReader applies the changes of one update, whose values have valueLength bytes so far.
+type changeReader struct {
+	*trie.Editor
+	valueLength int
+}
+
+// applyChanges skips the keys above last, unless that is nil.
+func (r *changeReader) applyChanges(c *Changes, last *trie.Key) (err error) {
 	for _, key := range c.Deleted {
-		editor.Delete(key)
+		r.Delete(key)
 	}
 	var reference, buffer []byte
-	input, valueLength := c.Values, 0
+	input := c.Values
 	for range c.SetCount {
 		var key trie.Key
 		buffer, key, input, err = nameCodec.AppendUnpacked(buffer[:0], input, reference)
-		if valueLength += len(buffer); err != nil || valueLength > maxValueLength {
+		if r.valueLength += len(buffer); err != nil || r.valueLength > maxValueLength {
 			return cmp.Or(err, ErrTooLarge)
 		}
 		if reference = bytes.Clone(buffer); last == nil || bytes.Compare(key[:], last[:]) <= 0 {
-			editor.Set(key, reference)
+			r.Set(key, reference)
 		}
 	}
 	if len(input) > 0 {
