@@ -1,9 +1,8 @@
 package delta
 
 import (
-	"bytes"
 	"encoding/binary"
-	"slices"
+	"sort"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
@@ -172,8 +171,12 @@ func (p *Partial) readKey(n storedNode, key *trie.Key) {
 func (p *Partial) findNode(prefix trie.Prefix) storedNode {
 	key := prefix.First()
 	n := p.resolveNode(p.top, 0)
-	if index, found := slices.BinarySearchFunc(p.blocks, key[:prefixLength], func(b block, target []byte) int { return bytes.Compare(b.prefix[:], target) }); found {
-		n = storedNode{p.blocks[index].root, index}
+	word := binary.BigEndian.Uint64(key[:])
+	index := sort.Search(len(p.blocks), func(index int) bool { return binary.BigEndian.Uint64(p.blocks[index].prefix[:]) >= word })
+	if index < len(p.blocks) && p.blocks[index].prefix == [prefixLength]byte(key[:]) {
+		if n = (storedNode{p.blocks[index].root, index}); prefix.Len() == nametrie.ServiceBits {
+			return n
+		}
 	}
 	for n.record != nil && n.record[0] != kindPruned {
 		h := p.readHeader(n)

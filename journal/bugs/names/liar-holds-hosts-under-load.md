@@ -38,4 +38,4 @@ to stand for 40,000 hosts, which were not run.
 
 **Final fix.** Relays carry large fleets, so replicas [decline no dial and no sync](../../relay-shares.md#what-was-deleted).
 
-**Test.** `calling.LiarsDoNotHoldARequestUnderALastingBacklog`.
+**Tests.** `calling.LiarsDoNotHoldARequestUnderALastingBacklog`, and for [lookups](../../sync-overload.md) `names.LiarsCannotHoldAResolverUnderALastingLoad`.
