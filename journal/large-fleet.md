@@ -16,17 +16,17 @@ receipts of its own process, so it could not tell whether another process's stop
 | A model of a host that speaks the protocol | least | it would lack hedging, fallback and backoff, which is where a fleet collapses (see below) |
 | **Real cores that share a loop; resolvers on 2,000** | see the results | chosen |
 
-The host core takes its scheduler and its network from its configuration, so 4,200 cores share one `sched.Loop`. Three things had to give:
+The host core takes its scheduler and its network from its configuration, so 5,600 cores share one `sched.Loop`. Three things had to give:
 
 - **The reconciler watches its own incarnation**, which starts a resolver. The generator wraps the reconciler's `Cluster`, so that `Watch` does nothing.
   Such a host does not notice a mark until a request is refused. A mirror therefore compares every endpoint with the receipts after each phase.
 - **An `Identity` starts the CRL tracker.** 100,000 copies of a CRL of 150,000 entries do not fit. An instance is instead a `reconcile.Owner` that calls
   `Host.RenewCertificate`, the same call as an `Identity`, and the schedule replaces the renewal timer. 96 hosts follow the CRL.
-- **A process may open 20,000 files**, and a host has two connections, so there are 24 processes of hosts and 24 relays.
+- **A process may open 20,000 files**, and a host has two connections, so there are 18 processes of hosts and 18 relays.
 
 ## Checking answers across processes
 
-Sending each receipt to 23 other processes would be 60,000 messages a second, and a late message would make a right answer look wrong.
+Sending each receipt to 17 other processes would be 60,000 messages a second, and a late message would make a right answer look wrong.
 The receipts are instead rows of atomic integers in a file that all processes map. A stop is marked as requested before it is sent, so an answer
 under a head whose receipt has not arrived yet is right either way. Instances and their hosts come from a seeded plan that each process derives alone,
 also after a cold restart.

@@ -56,7 +56,7 @@ It needs Linux. The exit status is 1 if a request failed or an answer was wrong.
 	}
 	addClusterFlags(command, &options.ClusterOptions)
 	flags := command.Flags()
-	flags.Lookup("relays").DefValue, flags.Lookup("faulty-relays").DefValue = "one for 4,200 hosts", "5%"
+	flags.Lookup("relays").DefValue, flags.Lookup("faulty-relays").DefValue = "one for 5,600 hosts", "5%"
 	flags.IntVar(&options.HostCount, "hosts", 100_000, "number of hosts")
 	flags.IntVar(&options.InstanceCount, "instances", 1_000_000, "number of instances, 25 per service on average")
 	flags.IntVar(&options.ResolverCount, "resolvers", 2000, "number of hosts that look up 100 services, 20 times a second")

@@ -24,10 +24,11 @@ import (
 const (
 	certificateLifetime = time.Hour
 	meanServiceSize     = 25
-	// hostsPerProcess keeps a shard, and a relay, with two connections for each host well below 20,000 open files.
-	hostsPerProcess = 4200
+	// hostsPerProcess keeps a shard, and a relay, with two connections for each host below 20,000 open files. Each process
+	// verifies every head, and each relay mirrors every name, so more would cost more.
+	hostsPerProcess = 5600
 	// Smaller fleets get further shards, up to maxSpareShards, so that no loop is the bottleneck.
-	instancesPerShard, resolversPerShard, maxSpareShards = 15_000, 100, 24
+	instancesPerShard, resolversPerShard, maxSpareShards = 15_000, 100, 18
 	maxHostCount, maxInstanceCount                       = 1 << 20, 1 << 23
 
 	// faultDelay is the time from the start of a phase with a Duration to its fault.

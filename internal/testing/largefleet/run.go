@@ -23,7 +23,7 @@ import (
 
 const (
 	// replicaSetting and relaySetting give each its cores.
-	replicaSetting, relaySetting = "GOMAXPROCS=4", "GOMAXPROCS=4"
+	replicaSetting, relaySetting = "GOMAXPROCS=4", "GOMAXPROCS=2"
 	// startDelay lets every shard learn the start time of a phase before it.
 	startDelay = 100 * time.Millisecond
 	// callTimeout bounds each step of the coordinator between two phases.

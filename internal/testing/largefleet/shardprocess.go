@@ -12,8 +12,8 @@ import (
 	"github.com/lomafreight/septet/internal/testing/sites"
 )
 
-// shardSettings let a shard collect rarely: a cycle takes processor time from the loop of thousands of hosts.
-var shardSettings = []string{"GOMAXPROCS=4", "GOGC=150"}
+// shardSettings let a shard finish most phases without a collection. All shards would start one together, and saturate the machine.
+var shardSettings = []string{"GOMAXPROCS=2", "GOGC=300"}
 
 // A shardProcess is the coordinator's end of a shard.
 type shardProcess struct {
