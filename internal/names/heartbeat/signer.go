@@ -18,6 +18,7 @@ type Signer struct {
 	genesis schema.Hash
 	random  io.Reader
 	hostKey ed25519.PrivateKey
+	deriver *KeyDeriver
 	members map[schema.MemberID]*memberState
 }
 
@@ -57,7 +58,7 @@ type rowSource struct {
 // CreateRound returns the rows of the incarnation with id and index for membership.
 func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, membership *schema.Membership, id schema.IncarnationID, index uint32) *Round {
 	if !hostKey.Equal(s.hostKey) {
-		s.hostKey, s.members = hostKey, map[schema.MemberID]*memberState{}
+		s.hostKey, s.deriver, s.members = hostKey, NewKeyDeriver(s.genesis, hostKey), map[schema.MemberID]*memberState{}
 	}
 	maps.DeleteFunc(s.members, func(id schema.MemberID, _ *memberState) bool { return membership.ByID(id) == nil })
 	count := len(membership.Members)
@@ -95,7 +96,7 @@ func (s *Signer) updateMember(member *schema.Member) *memberState {
 		s.members[member.ID] = state
 	}
 	if state.signingKey != member.SigningKey {
-		key, _ := NewKeyDeriver(s.genesis, s.hostKey).DeriveKey(member.SigningKey) // a membership has valid keys
+		key, _ := s.deriver.DeriveKey(member.SigningKey) // a membership has valid keys
 		state.signingKey, state.key = member.SigningKey, &key
 	}
 	return state
