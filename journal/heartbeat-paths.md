@@ -25,6 +25,9 @@ One round lasts at most 2 s and has up to three paths. Their acknowledgements ad
 **Only unreached members are dialled.** A member answers every datagram, with zeros for a row that it cannot verify, and repeats a random number that a relay
 does not know. So in an outage hosts dial only the stopped members. A host that is marked down, or whose key a starting member has yet to derive, dials none.
 
+**A forwarder does not wait for up to f members that have left their last column unanswered.** It waited 700 ms for them in every batch, so the loss of a datacenter left hosts
+400 ms before their datagrams, just when the machines are busiest.
+
 **A relay is demoted only on proof,** which is that another path has delivered the round. Demoting it for too few acknowledgements would rotate every host through
 its relays during an outage, together with its syncs and requests.
 

@@ -21,10 +21,11 @@ func newHeartbeatForwarder(h *host.Host) (forwarder *heartbeat.Forwarder) {
 	return heartbeat.NewForwarder(h.Scheduler, func(to schema.MemberID, column *heartbeat.Column) {
 		scope := h.Lifetime.WithTimeout(heartbeat.MaxAckDelay)
 		finish := env.CloseBefore(scope, func(reply *protocol.HeartbeatReply, _ error) {
-			if reply == nil { // The batch then need not wait for this member.
-				reply = &protocol.HeartbeatReply{Acks: make([]protocol.HeartbeatAck, len(column.Rows))}
+			if reply == nil {
+				forwarder.ReportFailure(to, column.Round)
+			} else {
+				forwarder.ReceiveAcks(to, &heartbeat.ColumnAcks{Round: column.Round, Acks: reply.Acks})
 			}
-			forwarder.ReceiveAcks(to, &heartbeat.ColumnAcks{Round: column.Round, Acks: reply.Acks})
 		})
 		member := h.Trust.GetChain().Latest().ByID(to)
 		if member == nil || h.Now() < redialAt[to] {

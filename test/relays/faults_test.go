@@ -83,7 +83,7 @@ func TestRelaysNeitherMarkALiveHostNorKeepADeadOne(t *testing.T) {
 	f := startFleet(t, 0, true)
 	stop := f.requireAgentsStayListed()
 	f.setBehaviours("drop-heartbeats")
-	time.Sleep(markTime)
+	f.requireOnlyRelaysAreCalled(func() { time.Sleep(markTime) }) // Datagrams need no connection.
 	stop()
 	f.setBehaviours("replay-calls", "flood-replicas")
 	f.server.Kill()

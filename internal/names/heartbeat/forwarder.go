@@ -57,12 +57,17 @@ type Forwarder struct {
 	collecting *batch
 	sent       map[uint64]*batch
 	lastRound  uint64
+	// silent holds the members that have left a column unanswered, and have answered none since. No batch waits for f of them,
+	// so that the loss of a datacenter leaves the hosts their margin before ForwarderTimeout.
+	silent map[schema.MemberID]bool
 }
 
 type batch struct {
 	shares  fairshare.Budget[string]
 	columns []*pendingColumn
 	calls   []pendingCall
+	// maxFaulty is that of the membership, less the members whose columns have failed.
+	maxFaulty int
 }
 
 // A pendingColumn has the destination of the acknowledgement of each of its rows.
@@ -77,15 +82,15 @@ type pendingCall struct {
 	reply  func(*protocol.HeartbeatReply)
 }
 
-// NewForwarder returns a Forwarder whose send may drop a Column, and may call ReceiveAcks.
+// NewForwarder returns a Forwarder whose send may drop a Column, and may call ReceiveAcks or ReportFailure.
 func NewForwarder(scheduler sched.Scheduler, send func(to schema.MemberID, column *Column)) *Forwarder {
-	return &Forwarder{scheduler: scheduler, send: send, sent: map[uint64]*batch{}}
+	return &Forwarder{scheduler: scheduler, send: send, sent: map[uint64]*batch{}, silent: map[schema.MemberID]bool{}}
 }
 
 // Forward delivers the rows of call for the members of membership. It either returns a refusal or calls reply once.
 func (f *Forwarder) Forward(account string, membership *schema.Membership, call *protocol.Heartbeat, reply func(*protocol.HeartbeatReply)) *schema.Refusal {
 	if f.collecting == nil {
-		f.collecting = new(batch)
+		f.collecting = &batch{maxFaulty: membership.MaxFaulty()}
 		f.scheduler.After(batchDelay, f.sendBatch)
 	}
 	b := f.collecting
@@ -128,11 +133,19 @@ func (f *Forwarder) sendBatch() {
 	for _, column := range slices.Clone(b.columns) {
 		f.send(column.member, &Column{Round: round, Rows: column.rows})
 	}
-	f.scheduler.After(ackTimeout, func() { f.finishBatch(round) })
+	f.scheduler.After(ackTimeout, func() {
+		if f.sent[round] != nil {
+			for _, column := range b.columns {
+				f.silent[column.member] = true
+			}
+			f.finishBatch(round)
+		}
+	})
 }
 
 // ReceiveAcks takes the untrusted answer of the member from.
 func (f *Forwarder) ReceiveAcks(from schema.MemberID, answer *ColumnAcks) {
+	delete(f.silent, from)
 	b := f.sent[answer.Round]
 	if b == nil {
 		return
@@ -144,17 +157,30 @@ func (f *Forwarder) ReceiveAcks(from schema.MemberID, answer *ColumnAcks) {
 	for index, destination := range b.columns[position].acks {
 		*destination = answer.Acks[index]
 	}
-	if b.columns = slices.Delete(b.columns, position, position+1); len(b.columns) == 0 {
-		f.finishBatch(answer.Round)
+	f.removeColumn(answer.Round, position)
+}
+
+// ReportFailure ends the wait for member in round.
+func (f *Forwarder) ReportFailure(member schema.MemberID, round uint64) {
+	if b := f.sent[round]; b != nil && b.findColumn(member) >= 0 {
+		b.maxFaulty--
+		f.removeColumn(round, b.findColumn(member))
+	}
+}
+
+func (f *Forwarder) removeColumn(round uint64, position int) {
+	b := f.sent[round]
+	b.columns = slices.Delete(b.columns, position, position+1)
+	if len(b.columns) <= max(b.maxFaulty, 0) && !slices.ContainsFunc(b.columns, func(column *pendingColumn) bool { return !f.silent[column.member] }) {
+		f.finishBatch(round)
 	}
 }
 
 func (f *Forwarder) finishBatch(round uint64) {
-	if b := f.sent[round]; b != nil {
-		delete(f.sent, round)
-		for _, call := range b.calls {
-			call.reply(call.result)
-		}
+	b := f.sent[round]
+	delete(f.sent, round)
+	for _, call := range b.calls {
+		call.reply(call.result)
 	}
 }
 

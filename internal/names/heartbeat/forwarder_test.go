@@ -3,6 +3,7 @@ package heartbeat
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -67,5 +68,35 @@ func TestFloodingAccountsLeaveRoomForAnother(t *testing.T) {
 	}
 	if forward("first") == nil || forward("quiet") != nil {
 		t.Error("a flooding account is admitted, or a quiet one is refused")
+	}
+}
+
+func TestForwarderWaitsOnlyOnceForUpToTwoSilentMembers(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	clock, membership := new(sched.Virtual), new(schema.Membership)
+	for _, id := range allMembers {
+		membership.Members = append(membership.Members, schema.Member{ID: id})
+	}
+	var forwarder *Forwarder
+	var silentCount schema.MemberID
+	forwarder = NewForwarder(clock, func(to schema.MemberID, column *Column) {
+		if to > silentCount { // The members that were silent answer last.
+			clock.After(roundTrip-time.Duration(to), func() { forwarder.ReceiveAcks(to, &ColumnAcks{column.Round, []protocol.HeartbeatAck{{1}}}) })
+		}
+	})
+	for step, expected := range []struct {
+		silentCount schema.MemberID
+		ackCount    int
+		hasWaited   bool
+	}{{2, 5, true}, {2, 5, false}, {3, 4, true}, {3, 4, true}, {0, 5, false}, {0, 7, false}} {
+		start, ackCount, hasWaited := clock.Now(), 0, false
+		silentCount = expected.silentCount
+		_ = forwarder.Forward("host", membership, makeCall(0, allMembers...), func(reply *protocol.HeartbeatReply) {
+			ackCount = len(slices.DeleteFunc(slices.Clone(reply.Acks), func(ack protocol.HeartbeatAck) bool { return ack[0] == 0 }))
+			hasWaited = clock.Now()-start > batchDelay+roundTrip
+		})
+		if clock.RunFor(Interval); ackCount != expected.ackCount || hasWaited != expected.hasWaited {
+			t.Errorf("step %d has %d acknowledgements, and whether it has waited is %t; expected %+v", step, ackCount, hasWaited, expected)
+		}
 	}
 }
