@@ -4,7 +4,6 @@
 package test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -47,45 +46,37 @@ func TestMain(m *testing.M) {
 	os.Exit(exitCode)
 }
 
-func runBuildScript(script string) error {
-	command := exec.Command("bash", "-euc", script)
-	command.Dir = buildDirectory
-	command.Env = append(os.Environ(), "repository="+repository)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w\n%s", script, err, output)
-	}
-	return nil
+var builds sync.Map // from a script to its func() error
+
+// runBuildScript runs script once in buildDirectory. Call it outside the namespaces, which reach no module proxy.
+func runBuildScript(t testing.TB, script string) {
+	build, _ := builds.LoadOrStore(script, sync.OnceValue(func() error {
+		command := exec.Command("bash", "-euc", script)
+		command.Dir = buildDirectory
+		command.Env = append(os.Environ(), "repository="+repository)
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w\n%s", script, err, output)
+		}
+		return nil
+	}))
+	harness.Check(t, build.(func() error)())
 }
 
-var (
-	buildOnce sync.Once
-	errBuild  error
-)
-
-// buildPrograms runs outside the namespaces, which reach no module proxy. The tests use the programs of the image.
-func buildPrograms(t testing.TB) {
-	buildOnce.Do(func() {
-		var errs [2]error
-		var builds sync.WaitGroup
-		builds.Go(func() {
-			errs[0] = runBuildScript(`ln -s "$repository/deploy" .` + "\n" + harness.ReadManualBlock(t, manualPath, "settings") +
-				harness.ReadManualBlock(t, manualPath, "image") + "tar -xOf " + imageArchive + " layer.tar | tar -x")
-			if errs[0] == nil && harness.RaceEnabled() { // Only the controllers that run outside a pod can have it.
-				errs[0] = runBuildScript(`go build -C "$repository/kubernetes" -race -buildvcs=false -o "$PWD/bin/" ./cmd/septet-kubernetes`)
-			}
-		})
-		builds.Go(func() {
-			errs[1] = runBuildScript(`module=$repository/kubernetes/test/certmanager
-				CGO_ENABLED=0 go build -C "$module" -trimpath -buildvcs=false -ldflags '-s -w' -o "$PWD/certmanager" .
-				ln -s "$(go list -C "$module" -m -f '{{.Dir}}' github.com/cert-manager/cert-manager)/deploy/crds" .`)
-		})
-		builds.Wait()
-		errBuild = errors.Join(errs[:]...)
-	})
-	harness.Check(t, errBuild)
+// buildPrograms builds the image as the manual says. The tests use its programs, also outside pods.
+func buildPrograms(t testing.TB, needsCertManager bool) {
+	const certManagerModule = `"$repository/kubernetes/test/certmanager"`
+	if needsCertManager {
+		runBuildScript(t, "CGO_ENABLED=0 go build -C "+certManagerModule+` -trimpath -buildvcs=false -ldflags '-s -w' -o "$PWD/certmanager" .`)
+	}
+	runBuildScript(t, `ln -s "$(go mod download -C `+certManagerModule+` -json github.com/cert-manager/cert-manager | jq -r .Dir)/deploy/crds" "$repository/deploy" .`)
+	runBuildScript(t, harness.ReadManualBlock(t, manualPath, "settings")+harness.ReadManualBlock(t, manualPath, "image")+"tar -xOf "+imageArchive+" layer.tar | tar -x")
+	if harness.RaceEnabled() { // Only the controllers that run outside a pod can have it.
+		runBuildScript(t, `go build -C "$repository/kubernetes" -race -buildvcs=false -o "$PWD/bin/" ./cmd/septet-kubernetes`)
+	}
 }
 
 // enterNamespaces returns true in the namespaces. Elsewhere it runs the test there, reports its result and returns false.
+// A test that calls startNode passes nodePrograms.
 func enterNamespaces(t *testing.T, programs ...string) bool {
 	t.Helper()
 	if os.Getenv(directoryVariable) != "" {
@@ -98,7 +89,7 @@ func enterNamespaces(t *testing.T, programs ...string) bool {
 	}
 	harness.RequirePrograms(t, append(programs, "curl", "etcd", "findmnt", "ip", "jq", "kube-apiserver", "kubectl", "openssl", "sysctl", "unshare")...)
 	t.Parallel()
-	buildPrograms(t)
+	buildPrograms(t, len(programs) > 0)
 	harness.AcquireSlots(t, 1)
 
 	directory, err := os.MkdirTemp("", "septet-k8s") // The paths of the kubelet's sockets must be short.

@@ -187,6 +187,9 @@ func (r *Reconciler) finishRequest(rec *record, q *request, receipt *schema.Rece
 		rec.isRegistered = true
 		if q.setsEndpoint {
 			rec.committed, rec.committedSize, rec.committedAt = q.endpoint, receipt.Index+1, r.Now()
+			if isEqual(rec.committed, rec.desired) {
+				rec.committed = rec.desired // One copy is enough.
+			}
 		}
 	}
 }

@@ -28,7 +28,7 @@ import (
 )
 
 // gcPercent trades collector time for memory, unless GOGC is set. See journal/kubernetes-performance.md.
-const gcPercent = 50
+const gcPercent = 40
 
 // An environment is what both commands get from the root's flags and from the pod.
 type environment struct {

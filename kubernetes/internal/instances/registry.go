@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -171,7 +172,9 @@ func (r *Registry) setPod(key types.NamespacedName, uid types.UID, desired []Ins
 				continue
 			}
 		}
-		if instance.Endpoint != nil || held != nil && held.Endpoint != nil { // Nil always costs a request.
+		if held != nil && reflect.DeepEqual(held.Endpoint, instance.Endpoint) {
+			instance = *held // The Reconciler shares that copy.
+		} else if held != nil || instance.Endpoint != nil { // Nil always costs a request.
 			r.endpoints.SetEndpoint(name, instance.Endpoint)
 		}
 		admitted = append(admitted, instance)

@@ -55,6 +55,9 @@ func NewCacheOptions(apis APIs) cache.Options {
 // newInformer compacts each page of a list. An informer would otherwise hold every complete object at once, if the API
 // server cannot stream them in a watch.
 func newInformer(source toolscache.ListerWatcher, example runtime.Object, resyncPeriod time.Duration, indexers toolscache.Indexers) toolscache.SharedIndexInformer {
+	if _, isRequest := example.(*unstructured.Unstructured); isRequest {
+		indexers = nil // Nothing lists the requests of a namespace.
+	}
 	complete := toolscache.ToListerWatcherWithContext(source)
 	listPage := func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
 		options.Limit, options.ResourceVersion, options.ResourceVersionMatch = pageSize, "", "" // The API server ignores Limit at version "0".
@@ -104,7 +107,7 @@ func (s *Store[T]) Get(key types.NamespacedName) *T {
 	return convertObject[T](object)
 }
 
-// List returns the objects of namespace, or all if that is metav1.NamespaceAll.
+// List returns the objects of namespace, or all if that is metav1.NamespaceAll. A Store of requests supports only the latter.
 func (s *Store[T]) List(namespace string) []*T {
 	var stored []any
 	if namespace == metav1.NamespaceAll {
