@@ -27,4 +27,5 @@ Hedges cost a replica about 0.2 of a core at this rate.
 - The deadline covers a bundle's round trip only after this member has sent one, and not for a repetition, which would extend it just when the leader is late.
 - Sending no bundles at a light load gave 623; 742 and 671; 759 in the last two rows. It was dropped, since the leader then sends a stall's whole backlog to six members.
 - A window with fixed room for the requests in transit gained nothing. On starved machines the measured round trip includes the wait for a processor, and the window oscillated.
+- Beside a busy fleet, a host with a backlog had 3 requests in flight, which is 15 a second at this distance. Such hosts now divide what 1,000 a second keep in transit.
 - An account's limit now triples in a round trip, where it doubled. Each round costs a burst 200 ms at this distance.

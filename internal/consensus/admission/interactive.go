@@ -6,7 +6,7 @@ import (
 )
 
 // A few accounts with long backlogs would fill every stage behind a Queue, where others cannot overtake them.
-// So while interactive accounts outnumber them, their limit is bulkAccountLimit. An account is interactive
+// So while interactive accounts outnumber them, they divide a fixed capacity, and each gets at least bulkAccountLimit. An account is interactive
 // if it has finished with a useful value, without exceeding initialAccountLimit tickets. See journal/client-priority.md.
 const (
 	bulkAccountLimit = initialAccountLimit - 1
@@ -18,6 +18,8 @@ const (
 type recentAccounts struct {
 	now     time.Duration
 	addedAt map[Account]time.Duration
+	// bulkCapacity is what the accounts with backlogs divide while these are more numerous.
+	bulkCapacity int
 }
 
 func (r *recentAccounts) addAccount(account Account) {
@@ -27,19 +29,23 @@ func (r *recentAccounts) addAccount(account Account) {
 }
 
 // TrackInteractiveAccounts must be called a few times a second. A Queue counts none before the first call.
-func (q *Queue[T]) TrackInteractiveAccounts(now time.Duration) {
+func (q *Queue[T]) TrackInteractiveAccounts(now time.Duration, bulkCapacity int) {
 	recent := &q.interactive
 	if recent.addedAt == nil {
 		recent.addedAt = map[Account]time.Duration{}
 	}
-	recent.now = now
+	recent.now, recent.bulkCapacity = now, bulkCapacity
 	maps.DeleteFunc(recent.addedAt, func(_ Account, addedAt time.Duration) bool { return now-addedAt > interactiveLifetime })
 }
 
 // getMaxLimit returns the value up to which a useful ticket raises the account's limit.
 func (a *accountQueue[T]) getMaxLimit() int {
-	if count := len(a.queue.getInteractive().addedAt); a.isBulk && count > 1 && count > a.queue.countBackloggedAccounts() {
-		return bulkAccountLimit
+	interactive := a.queue.getInteractive()
+	if !a.isBulk || len(interactive.addedAt) <= 1 {
+		return maxAccountLimit
+	}
+	if count := max(1, a.queue.countBackloggedAccounts()); len(interactive.addedAt) > count {
+		return max(bulkAccountLimit, interactive.bulkCapacity/count)
 	}
 	return maxAccountLimit
 }

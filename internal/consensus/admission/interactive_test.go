@@ -16,7 +16,7 @@ func TestBulkAccountsAreThrottledOnlyWhileOutnumbered(t *testing.T) {
 	runRounds := func(interactiveCount int) (inFlightCount int) {
 		for range 20 {
 			now += 200 * time.Millisecond
-			queue.TrackInteractiveAccounts(now)
+			queue.TrackInteractiveAccounts(now, 0)
 			for index := 0; queue.Len() < 2*WindowRequests; index++ {
 				queue.Push(true, Account(fmt.Sprint("bulk ", index%bulkCount)), schema.PriorityService, now)
 			}
@@ -50,7 +50,7 @@ func TestBulkAccountsAreThrottledOnlyWhileOutnumbered(t *testing.T) {
 
 func TestBulkAccountIsNotOutnumberedByItselfAndOneOther(t *testing.T) {
 	var queue Queue[bool]
-	queue.TrackInteractiveAccounts(0)
+	queue.TrackInteractiveAccounts(0, 0)
 	for _, account := range []Account{"bulk", "other"} {
 		queue.Push(false, account, schema.PriorityService, 0).Release(true)
 	}
@@ -63,5 +63,31 @@ func TestBulkAccountIsNotOutnumberedByItselfAndOneOther(t *testing.T) {
 	queue.Push(true, "bulk", schema.PriorityService, 0)
 	if count := queue.CountThrottled(); count != 0 {
 		t.Errorf("%d values are throttled, expected none", count)
+	}
+}
+
+func TestBacklogsDivideTheBulkCapacityAndCountAsThrottled(t *testing.T) {
+	var queue Queue[int]
+	queue.TrackInteractiveAccounts(0, 200)
+	for _, account := range []Account{"a", "b", "c"} {
+		queue.Push(0, account, schema.PriorityService, 0)
+		queue.Pop().Release(true)
+	}
+	for range 2000 {
+		queue.Push(0, "first", schema.PriorityService, 0)
+		queue.Push(0, "second", schema.PriorityService, 0)
+	}
+	var inFlight []*Ticket[int]
+	for range 5 {
+		for _, ticket := range inFlight {
+			ticket.Release(true)
+		}
+		inFlight = nil
+		for ticket := queue.Pop(); ticket != nil; ticket = queue.Pop() {
+			inFlight = append(inFlight, ticket)
+		}
+	}
+	if len(inFlight) != 200 || queue.CountThrottled() != queue.Len() {
+		t.Errorf("%d values are in flight and %d of %d throttled, expected 200 and all", len(inFlight), queue.CountThrottled(), queue.Len())
 	}
 }

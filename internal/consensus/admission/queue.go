@@ -78,6 +78,8 @@ type accountQueue[T any] struct {
 	lastTurn             uint64
 	// isBulk is set once the account has had more than initialAccountLimit tickets.
 	isBulk bool
+	// isYielding is set while interactive accounts bound its limit.
+	isYielding bool
 	// While newestFirstCount is above 0, the newest of equally urgent values leaves first. Each Pop lowers it.
 	newestFirstCount int
 	ranks            [orderCount]accountRank[T]
@@ -226,7 +228,8 @@ func (t *Ticket[T]) Release(isUseful bool) {
 		case !t.isInFlight:
 			heap.Remove(&owner.queued, t.heapIndex)
 		case isUseful:
-			owner.inFlightCount, owner.limit = owner.inFlightCount-1, min(owner.limit+limitStep, owner.getMaxLimit())
+			maxLimit := owner.getMaxLimit()
+			owner.inFlightCount, owner.limit, owner.isYielding = owner.inFlightCount-1, min(owner.limit+limitStep, maxLimit), maxLimit < maxAccountLimit
 			owner.queue.relayLimit = min(owner.queue.relayLimit+limitStep, maxAccountLimit)
 		default:
 			owner.inFlightCount, owner.limit = owner.inFlightCount-1, max(owner.limit-limitStep, minAccountLimit)
@@ -289,7 +292,7 @@ func (a *accountQueue[T]) applyChange(change func()) {
 func (a *accountQueue[T]) addToCounts(sign int) {
 	a.queue.queuedCount += sign * len(a.queued)
 	a.queue.inFlightCount += sign * a.inFlightCount
-	if a.limit < initialAccountLimit {
+	if a.limit < initialAccountLimit || a.isYielding {
 		a.queue.throttledCount += sign * len(a.queued)
 	}
 }

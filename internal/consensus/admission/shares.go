@@ -101,8 +101,8 @@ func (s *SharedQueue[T]) ListQueued() []T {
 }
 
 // TrackInteractiveAccounts is that of Queue, for the accounts of all shares together. It also forgets the idle relays.
-func (s *SharedQueue[T]) TrackInteractiveAccounts(now time.Duration) {
-	s.direct.TrackInteractiveAccounts(now)
+func (s *SharedQueue[T]) TrackInteractiveAccounts(now time.Duration, bulkCapacity int) {
+	s.direct.TrackInteractiveAccounts(now, bulkCapacity)
 	s.relays = slices.DeleteFunc(s.relays, func(queue *Queue[T]) bool {
 		isIdle := len(queue.accounts) == 0
 		if isIdle {

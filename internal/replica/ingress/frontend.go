@@ -243,9 +243,9 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 
 // ReviewSubmissions ends the requests that were replayed, have become invalid or lack a quorum.
 func (f *Frontend) ReviewSubmissions() {
-	f.arrivals.TrackInteractiveAccounts(f.Scheduler.Now())
-	f.queue.TrackInteractiveAccounts(f.Scheduler.Now())
-	f.controlQueue.TrackInteractiveAccounts(f.Scheduler.Now())
+	for _, queue := range []*admission.SharedQueue[*submission]{&f.arrivals, &f.queue, &f.controlQueue} {
+		queue.TrackInteractiveAccounts(f.Scheduler.Now(), f.countInTransit()/bulkTransitDivisor)
+	}
 	f.estimator.sampleDrainRate(f.Scheduler.Now(), f.hasBacklog())
 	for _, s := range f.control {
 		// Members do not time a request that has become invalid, so it would never be executed.

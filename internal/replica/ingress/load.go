@@ -14,6 +14,8 @@ const (
 	minLightLoad           = 64
 	lightRequestsPerSecond = 4000
 	roundTripsPerRequest   = 3
+	// Beside many accounts with few requests, those with backlogs share this fraction of that rate.
+	bulkTransitDivisor = 4
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
 	maxCountedLoad      = 512
 	maxCountedRoundTrip = 150 * time.Millisecond
