@@ -162,7 +162,8 @@ func ListCombinations() [][]string {
 	return [][]string{
 		{"forge-refusals", "replay-calls", "flood-replicas"},
 		{"replay-replies", "corrupt-replies", "drop-heartbeats"},
-		{"drop-requests", "flood-hosts"},
+		{"drop-requests", "flood-hosts", "corrupt-patches"},
+		{"withhold-rows", "freeze-revocations", "withhold-revocations"},
 		{"drop-outcomes", "delay-replies", "slightly-slow"},
 		{"delay-calls", "favour-hosts", "drop-randomly"},
 		{"silent", "claim-overload"},
