@@ -40,7 +40,7 @@ with the relays, and partly the product's: nothing slowed the fallback of a whol
 hosts over 30 s. A model of a host would not have shown this.
 
 **A set-up from a snapshot** was considered and not built. Each run would still open 200,000 connections and adopt 100,000 incarnations, and the snapshot would belong to one commit.
-Phases instead follow each other on one fleet, so one set-up serves most targets. Enrolments go over the admins' connections, which saves a handshake for each host: 100,000 take 11 s.
+Phases instead follow each other on one fleet, so one set-up serves most targets. Enrolments go over an operator's connections, which saves a handshake for each host: 100,000 take 11 s.
 
 **A test that a killed agent leaves DNS waited for ever.** The last endpoints of a service stay in DNS by design, so a check for NXDOMAIN could neither pass nor detect a
 false mark. Each service of the process tests now has a second endpoint without heartbeats.

@@ -50,13 +50,17 @@ type clusterWithoutWatch struct{ reconcile.Cluster }
 
 func (clusterWithoutWatch) Watch(*sched.Scope, names.Query, func(names.Answer)) {}
 
-func (s *shard) deriveHostKey(number int32) ed25519.PrivateKey {
+func (s *shardSetup) deriveOperatorKey(shardIndex int) ed25519.PrivateKey {
+	return s.deriveHostKey(int32(-1 - shardIndex))
+}
+
+func (s *shardSetup) deriveHostKey(number int32) ed25519.PrivateKey {
 	mac := hmac.New(sha256.New, s.TokenKey.Seed())
 	mac.Write([]byte(strconv.Itoa(int(number))))
 	return ed25519.NewKeyFromSeed(mac.Sum(nil))
 }
 
-// newHostConfig gives each host a source address of its own. The admin has a negative number, and no datacenter, so it uses no relay.
+// newHostConfig gives each host a source address of its own. The operator has a negative number, and no datacenter, so it uses no relay.
 func (s *shard) newHostConfig(key ed25519.PrivateKey, number int32) host.Config {
 	config := host.Config{
 		Scheduler: s.scheduler, Entropy: rand.Reader, GenesisHash: s.GenesisHash, HostKey: key, Chain: s.chain, Validity: blocking.DefaultValidity,
@@ -81,13 +85,13 @@ func (s *shard) newHostConfig(key ed25519.PrivateKey, number int32) host.Config 
 	return config
 }
 
-// enrolHosts sends all enrolments on the admin's connections.
+// enrolHosts sends all enrolments on the operator's connections.
 func (s *shard) enrolHosts() {
 	for number := int32(s.Index); int(number) < s.HostCount; number += int32(s.ShardCount) {
-		key, finish, scope := s.deriveHostKey(number), s.beginOperation(), s.admin.Lifetime.WithTimeout(requestTimeout)
+		key, finish, scope := s.deriveHostKey(number), s.beginOperation(), s.operator.Lifetime.WithTimeout(requestTimeout)
 		operation := &schema.Enroll{Host: "host-" + strconv.Itoa(int(number)), Datacenter: sites.Datacenters[getDatacenterIndex(number)], HostKey: schema.PublicKeyOf(key)}
 		request := submit.Request{Build: submit.Fixed(operation), Signers: []ed25519.PrivateKey{s.TokenKey, key}}
-		s.admin.Submitter.Execute(scope, request, env.CloseBefore(scope, func(_ *submit.Result, err error) {
+		s.operator.Submitter.Execute(scope, request, env.CloseBefore(scope, func(_ *submit.Result, err error) {
 			s.result.Requests = append(s.result.Requests, s.newOutcome(0, err))
 			finish()
 		}))
@@ -101,7 +105,7 @@ func (s *shard) newOutcome(scheduled time.Duration, err error) fleet.Outcome {
 func (s *shard) startHost(number int32) {
 	core, err := host.New(s.newHostConfig(s.deriveHostKey(number), number))
 	if err != nil {
-		panic(err) // The admin has the same configuration.
+		panic(err) // The operator has the same configuration.
 	}
 	h := &simulatedHost{Host: core, number: number}
 	s.hosts[int(number)/s.ShardCount] = h

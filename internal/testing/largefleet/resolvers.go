@@ -88,7 +88,7 @@ func (s *shard) startLookups() {
 	if r.lookups = sched.NewScope(s.loop); len(r.hosts) == 0 {
 		return
 	}
-	scope, rank := r.lookups, rand.NewZipf(s.admin.Random, popularityExponent, 1, uint64(len(r.hosts[0].dependencies)-1))
+	scope, rank := r.lookups, rand.NewZipf(s.operator.Random, popularityExponent, 1, uint64(len(r.hosts[0].dependencies)-1))
 	var count int
 	var lookUpDue func()
 	lookUpDue = func() {

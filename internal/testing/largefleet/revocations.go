@@ -1,6 +1,7 @@
 package largefleet
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -19,14 +20,14 @@ type revocationLoad struct {
 	scheduled []event
 }
 
-// revokeCertificate acts as the admins. The instance then renews, as an agent does once the CRL lists it.
+// revokeCertificate acts as the shard's operator. The instance then renews, as an agent does once the CRL lists it.
 func (s *shard) revokeCertificate(e event) {
 	target, row, finish := s.running[e.instance], &s.rows[e.instance], s.beginOperation()
-	scope := s.admin.Lifetime.WithTimeout(requestTimeout)
+	scope := s.operator.Lifetime.WithTimeout(requestTimeout)
 	operation := &schema.RevokeCertificate{Name: s.getName(e.instance), Index: target.serial, KeepInstance: true}
 	row.revokedAt.Store(0)
 	row.revokedSerial.Store(target.serial)
-	s.admin.Submitter.Execute(scope, submit.Request{Build: submit.Fixed(operation), Signers: s.AdminKeys}, env.CloseBefore(scope, func(_ *submit.Result, err error) {
+	s.operator.Submitter.Execute(scope, submit.Request{Build: submit.Fixed(operation), Signers: []ed25519.PrivateKey{s.operator.Submitter.GetHostKey()}}, env.CloseBefore(scope, func(_ *submit.Result, err error) {
 		defer finish()
 		if s.result.Revocations = append(s.result.Revocations, s.newOutcome(e.at, err)); err != nil {
 			return

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -35,10 +36,11 @@ type runner struct {
 	Options
 	cluster *sites.Cluster
 	// observer has an admin's key. It sets the fleet up and reads heads.
-	observer *blocking.Client
-	census   census
-	setup    shardSetup
-	shards   []*shardProcess
+	observer  *blocking.Client
+	adminKeys []ed25519.PrivateKey
+	census    census
+	setup     shardSetup
+	shards    []*shardProcess
 	// capacity is the rate of the first issuance.
 	capacity float64
 }
@@ -102,23 +104,23 @@ func (r *runner) getCommandPrefix(name string) []string {
 	}
 }
 
-// setUp creates the hosts' group and token, reads the relays from the log and starts the shards.
+// setUp creates the hosts' group and token and an operator for each shard, reads the relays from the log and starts the shards.
 func (r *runner) setUp(ctx context.Context, phases []phase) (err error) {
 	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	r.setup = shardSetup{
 		Size: r.Size, TablePath: r.cluster.Path("table"), RowCount: r.InstanceCount + countStarts(phases), Origin: time.Now(), GenesisHash: r.cluster.Genesis.Hash(),
-		AdminKeys: make([]ed25519.PrivateKey, r.cluster.Genesis.Admins.Threshold),
 	}
-	for i := range r.setup.AdminKeys {
-		if r.setup.AdminKeys[i], err = config.LoadPrivateKey(r.cluster.AdminKeyPath(i + 1)); err != nil {
+	r.adminKeys = make([]ed25519.PrivateKey, r.cluster.Genesis.Admins.Threshold)
+	for i := range r.adminKeys {
+		if r.adminKeys[i], err = config.LoadPrivateKey(r.cluster.AdminKeyPath(i + 1)); err != nil {
 			return err
 		}
 	}
 	if r.observer, err = blocking.New(r.newClientConfig()); err != nil {
 		return err
 	}
-	token, err := fleet.CreateGroupToken(callCtx, r.observer, r.setup.AdminKeys, r.HostCount, &schema.SetGroup{Group: "fleet", Grant: schema.Grant{
+	token, err := fleet.CreateGroupToken(callCtx, r.observer, r.adminKeys, r.HostCount, &schema.SetGroup{Group: "fleet", Grant: schema.Grant{
 		Services: []string{servicePrefix + "*"}, Networks: []string{endpointNetwork},
 		MaxInstances: uint32(1000 + 20*r.InstanceCount/r.HostCount), OperationsPerMinute: math.MaxInt32,
 	}})
@@ -126,6 +128,14 @@ func (r *runner) setUp(ctx context.Context, phases []phase) (err error) {
 		return err
 	}
 	r.setup.TokenKey = token.Key
+	err = fleet.RunConcurrently(callCtx, r.ShardCount, r.ShardCount, func(ctx context.Context, index int) error {
+		operation := &schema.SetOperator{Operator: "shard-" + strconv.Itoa(index), Key: schema.PublicKeyOf(r.setup.deriveOperatorKey(index)), Services: []string{servicePrefix + "*"}}
+		_, err := r.observer.Execute(ctx, operation, r.adminKeys[0], r.adminKeys[1:]...)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("create the operators: %w", err)
+	}
 	for _, datacenter := range sites.Datacenters {
 		answer, err := r.observer.LookupAll(callCtx, nametrie.GetRelayService(datacenter))
 		if err != nil {
@@ -149,7 +159,7 @@ func (r *runner) setUp(ctx context.Context, phases []phase) (err error) {
 }
 
 func (r *runner) newClientConfig() blocking.Config {
-	settings := blocking.Config{GenesisHash: r.setup.GenesisHash, HostKey: r.setup.AdminKeys[0]}
+	settings := blocking.Config{GenesisHash: r.setup.GenesisHash, HostKey: r.adminKeys[0]}
 	for _, member := range r.cluster.Genesis.Members {
 		settings.Replicas = append(settings.Replicas, member.Address)
 	}

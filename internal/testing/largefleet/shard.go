@@ -53,8 +53,8 @@ type shardSetup struct {
 	Chain          []byte
 	Relays         []peers.Relay
 	ResolverRelays []string
-	AdminKeys      []ed25519.PrivateKey
-	TokenKey       ed25519.PrivateKey
+	// TokenKey also seeds the keys of the hosts and the operators.
+	TokenKey ed25519.PrivateKey
 }
 
 // A shard runs the hosts whose number is Index modulo ShardCount. All but RunShard runs on its loop.
@@ -66,8 +66,8 @@ type shard struct {
 	emulation *sites.Emulation
 	chain     *verify.Chain
 	leafKeys  [][]byte
-	// admin enrols the hosts and revokes certificates. It calls only replicas.
-	admin *host.Host
+	// operator enrols the hosts and revokes certificates. It calls only replicas.
+	operator *host.Host
 	// hosts holds nil before the start.
 	hosts   []*simulatedHost
 	running map[int32]*instance
@@ -159,7 +159,7 @@ func (s *shard) initialize() (err error) {
 			return err
 		}
 	}
-	s.admin, err = host.New(s.newHostConfig(s.AdminKeys[0], -1))
+	s.operator, err = host.New(s.newHostConfig(s.deriveOperatorKey(s.Index), -1))
 	return err
 }
 
