@@ -33,8 +33,10 @@ const (
 	// rankLifetime bounds how long heartbeats keep a connection to a replica that is not the preferred one.
 	rankLifetime = 10 * time.Minute
 	// A member that has answered a datagram is not dialled for datagramLifetime. Its silence then shows an overload or an
-	// outage, which a whole fleet's handshakes would prolong.
-	datagramLifetime = 10 * time.Minute
+	// outage, which a whole fleet's handshakes would prolong. Relays may also flood its port, so the four rounds
+	// from lastResortDelay after a delivery until lastResortEnd dial it all the same.
+	datagramLifetime               = 10 * time.Minute
+	lastResortDelay, lastResortEnd = 3*Interval - maxClockError, Timeout - MaxAckDelay
 )
 
 // A Cluster carries the rounds of a Sender. No method calls its callback before it has returned.
@@ -73,11 +75,14 @@ type Sender struct {
 	unreached, failed []schema.MemberID
 	// datagramExpiry holds, for each member that has answered a datagram, the time until which it is no candidate.
 	datagramExpiry map[schema.MemberID]time.Duration
+	// deliveredAt is the creation time of the last delivered round, or 0.
+	deliveredAt time.Duration
 }
 
 // Start sends heartbeats from delay on, until scope is cancelled.
 func (s *Sender) Start(scope *sched.Scope, delay time.Duration) {
 	s.scope, s.fallbackAt = scope, s.Scheduler.Now()+fallbackDelay
+	s.datagramExpiry = map[schema.MemberID]time.Duration{}
 	scope.After(delay, s.startRound)
 }
 
@@ -126,12 +131,17 @@ func (s *Sender) startRound() {
 
 // chooseFallback returns the member of the third path, or nil. The index spreads the hosts over the candidates.
 func (s *Sender) chooseFallback(now time.Duration, membership *schema.Membership) *schema.Member {
-	if now < s.fallbackAt || len(s.unreached) == 0 || !s.Cluster.HasRelays() {
+	if now < s.fallbackAt || !s.Cluster.HasRelays() {
 		return nil
 	}
-	first := int(s.Index) % len(s.unreached)
+	isLastResort := s.deliveredAt != 0 && now >= s.deliveredAt+lastResortDelay && now < s.deliveredAt+lastResortEnd
+	candidates := slices.DeleteFunc(slices.Clone(s.unreached), func(id schema.MemberID) bool { return !isLastResort && now < s.datagramExpiry[id] })
+	if len(candidates) == 0 {
+		return nil
+	}
+	first := int(s.Index) % len(candidates)
 	// failed is in the order of the last failures, and lacks the members that have not failed.
-	return membership.ByID(slices.MinFunc(slices.Concat(s.unreached[first:], s.unreached[:first]), func(a, b schema.MemberID) int {
+	return membership.ByID(slices.MinFunc(slices.Concat(candidates[first:], candidates[:first]), func(a, b schema.MemberID) int {
 		return slices.Index(s.failed, a) - slices.Index(s.failed, b)
 	}))
 }
@@ -185,9 +195,6 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 		if wire.Unmarshal(payload, &answer) != nil || answer.Round != column.Round || len(answer.Acks) != len(column.Rows) {
 			return
 		}
-		if d.datagramExpiry == nil {
-			d.datagramExpiry = map[schema.MemberID]time.Duration{}
-		}
 		d.datagramExpiry[d.membership.Members[position].ID] = d.Scheduler.Now() + datagramLifetime
 		d.direct, d.reached = d.direct.merge(d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)), d.reached|1<<position
 		if d.hasReachedAll() || d.isDeliveredWithoutFallback() {
@@ -210,9 +217,12 @@ func (d *delivery) finishRound() {
 	d.updateFallback()
 	nextAt := d.createdAt + Interval
 	if result.IsDelivered {
-		d.failureCount = 0
+		d.failureCount, d.deliveredAt = 0, d.createdAt
 	} else if d.failureCount++; d.failureCount <= MaxPromptRetries {
 		nextAt = d.createdAt + retryDelay
+		if len(d.unreached) > 0 && d.Cluster.HasRelays() { // A relay that fails at once must not use up the retries before the third path.
+			nextAt = d.createdAt + MaxAckDelay
+		}
 	}
 	d.Sender.scope.After(nextAt-d.Scheduler.Now(), d.startRound)
 }
@@ -233,15 +243,22 @@ func (d *delivery) updateForwarder(result Result) {
 func (d *delivery) updateFallback() {
 	if d.isDeliveredWithoutFallback() {
 		d.fallbackAt, d.unreached = d.createdAt+fallbackDelay, nil
+		for _, member := range d.membership.Members {
+			if d.direct.answered != 0 { // The round has ended before the last answers.
+				d.datagramExpiry[member.ID] = d.createdAt + datagramLifetime
+			}
+		}
 		return
 	}
 	d.unreached = nil
 	for position, member := range d.membership.Members {
-		if !d.reached.contains(position) && d.createdAt >= d.datagramExpiry[member.ID] {
+		if !d.reached.contains(position) {
 			d.unreached = append(d.unreached, member.ID)
 		}
 	}
-	if d.fallbackMember != 0 && !d.GetResult(d.fallback).IsDelivered {
+	if d.GetResult(d.fallback).IsDelivered {
+		clear(d.datagramExpiry)
+	} else if d.fallbackMember != 0 {
 		d.failed = slices.DeleteFunc(d.failed, func(id schema.MemberID) bool { return id == d.fallbackMember || d.membership.ByID(id) == nil })
 		d.failed = append(d.failed, d.fallbackMember)
 	}

@@ -29,6 +29,9 @@ type fakeCluster struct {
 	// selectRelayed, unless nil, returns the members to which the relay delivers a round. With nil the relay is silent.
 	selectRelayed func() []schema.MemberID
 
+	// relayDelay is the time after which a forwarder answers.
+	relayDelay time.Duration
+
 	heardAt                   map[schema.MemberID]time.Duration
 	datagramTargets, dialed   []schema.MemberID
 	roundCount, demotionCount int
@@ -43,7 +46,7 @@ func startSender(index uint32) *fakeCluster {
 		key, _ := NewKeyDeriver(schema.Hash{}, c.hostKey).DeriveKey(publicKey)
 		c.keys[id], c.membership.Members = &key, append(c.membership.Members, schema.Member{ID: id, SigningKey: publicKey, Address: fmt.Sprint(id)})
 	}
-	c.selectRelayed = func() []schema.MemberID { return allMembers }
+	c.relayDelay, c.selectRelayed = batchDelay+ackTimeout+testLatency, func() []schema.MemberID { return allMembers }
 	sender := &Sender{Scheduler: c, Cluster: c, Signer: NewSigner(schema.Hash{}, rand.NewChaCha8([32]byte{})), ID: testID, Index: index}
 	sender.Start(sched.NewScope(c), time.Second)
 	c.RunFor(time.Minute)
@@ -71,7 +74,7 @@ func (c *fakeCluster) forward(scope *sched.Scope, call *protocol.Heartbeat, memb
 	if members == nil {
 		return
 	}
-	scope.After(batchDelay+ackTimeout+testLatency, func() {
+	scope.After(c.relayDelay, func() {
 		reply := &protocol.HeartbeatReply{Acks: make([]protocol.HeartbeatAck, len(call.Rows))}
 		for position, row := range call.Rows {
 			if slices.Contains(members, row.Member) {
@@ -163,6 +166,30 @@ func TestRelaysAndTwoLiarsCannotSilenceAHostWithoutDatagrams(t *testing.T) {
 			return drawMembers(random.IntN(3))
 		}
 		c.requireHeard(t, Timeout-Interval)
+	}
+}
+
+// Relays can flood the members' UDP ports after they have made a host use them.
+func TestRelaysAndTwoLiarsCannotSilenceAHostWhoseDatagramsStop(t *testing.T) {
+	for index := range uint32(14) {
+		c := startSender(index)
+		c.liars, c.selectRelayed = allMembers[:2], func() []schema.MemberID { return []schema.MemberID{} }
+		if index%2 == 0 {
+			c.relayDelay = 0
+		}
+		c.RunFor(time.Minute)
+		c.withoutDatagrams = allMembers
+		c.requireHeard(t, Timeout-time.Second)
+	}
+}
+
+func TestOverloadMakesAHostWithDatagramsDialOnlyBeforeItsDeadline(t *testing.T) {
+	c := startSender(0)
+	c.selectRelayed = func() []schema.MemberID { return nil }
+	c.RunFor(time.Minute)
+	c.stopped = allMembers
+	if c.RunFor(5 * time.Minute); len(c.dialed) > 4 {
+		t.Errorf("the host has dialled %v, expected at most four members", c.dialed)
 	}
 }
 
