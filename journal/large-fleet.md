@@ -36,8 +36,8 @@ also after a cold restart.
 **Starting all hosts at once collapsed.** The first full run had not finished its first issuance after five minutes. The machine was saturated, so
 relays looked silent to starved hosts, and those fell back to the replicas. A replica spent 140 of its 305 processor seconds on TLS handshakes, hosts
 concluded that there was no quorum, and live hosts were marked down. That was partly the generator's fault, since real hosts do not share their processors
-with the relays, and partly the product's: nothing slowed the fallback of a whole fleet. The set-up now keeps 24,000 requests pending, and a cold restart boots its
-hosts over 30 s. A model of a host would not have shown this.
+with the relays, and partly the product's: nothing slowed the fallback of a whole fleet. The set-up now keeps 36,000 requests pending. A burst of
+1,000,000 renewals collapsed likewise (323,000 in 193 s, with the hosts on 20 cores), and so did a cold restart whose hosts started over 30 s, so both can have a window too. A model of a host would not have shown this.
 
 **A set-up from a snapshot** was considered and not built. Each run would still open 200,000 connections and adopt 100,000 incarnations, and the snapshot would belong to one commit.
 Phases instead follow each other on one fleet, so one set-up serves most targets. Enrolments go over an operator's connections, which saves a handshake for each host: 100,000 take 11 s.

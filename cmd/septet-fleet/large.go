@@ -25,7 +25,7 @@ and these are those of 1,000,000:
   burst         every instance renews at once
   revocation    churn, and 1,250 revocations a second, for 2 minutes
   region-loss   churn for 40 s; after 3 s the second site stops, and 2,000 instances a second replace its own
-  cold-restart  everything is killed, and starts again with the clocks two hours ahead; hosts within --boot-time
+  cold-restart  everything is killed, and starts again with the clocks two hours ahead
   replica-restart, disk-loss
                 churn for 20 s; after 3 s a replica is killed, and starts again with its data or without
   overload      five times the rate of the first issuance for 20 s, from callers that give up after 5 s
@@ -63,7 +63,7 @@ It needs Linux. The exit status is 1 if a request failed or an answer was wrong.
 	flags.IntVar(&options.CRLHostCount, "crl-hosts", 96, "number of those that follow the CRL")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of processes for the hosts, a multiple of 3 (default: by the size)")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of each phase that has one (default: its own)")
-	flags.DurationVar(&options.BootTime, "boot-time", 30*time.Second, "time over which the hosts of a cold restart start")
+	flags.IntVar(&options.Window, "window", 0, "most requests that are pending in a burst or a cold restart (default: all at once)")
 	flags.BoolVar(&options.HasTimeline, "timeline", false, "also print the growth of the log and the cores of replicas, relays and hosts every 8 s")
 	flags.BoolVar(&options.HasDedicatedRelay, "dedicated-relay", false, "give the first relay to the hosts that look up names, and report its cost")
 	flags.StringVar(&options.ReplicaCPUs, "replica-cpus", "", "`list` of processors to which taskset confines all replicas")

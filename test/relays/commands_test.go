@@ -69,7 +69,7 @@ func requireLines(t *testing.T, output string, patterns ...string) {
 var smallFleet = []string{"--hosts=60", "--instances=3000", "--resolvers=6", "--relays=3", "--round-trip=10ms"}
 
 func TestLargeFleetChecksChurnFaultsRevocationsAndAColdRestart(t *testing.T) {
-	output := runFleetCommand(t, "large", append([]string{"--duration=5s", "--boot-time=1s", "faulty-churn", "revocation", "cold-restart", "churn"}, smallFleet...)...)
+	output := runFleetCommand(t, "large", append([]string{"--duration=5s", "--window=1000", "faulty-churn", "revocation", "cold-restart", "churn"}, smallFleet...)...)
 	requireLines(t, output, "start: 3000 in", `faulty-churn: 2\d p50 .* stop p99 .* refused \d+ of [1-9].* change p99`, `revocation: .* 19 revoked.* 0 unseen`, "cold-restart: 3000 in", `churn: 2\d p50`)
 }
 

@@ -4,7 +4,7 @@
 // of host cores on one event loop. Each host has its own key, connections, incarnation and heartbeats, and verifies its
 // own receipts. Only the first hosts have a resolver and a CRL. See docs/fleet-testing.md for what a run leaves out.
 //
-// Invariants: after the set-up, load is open loop, and each request is timed from its scheduled start, retries included. The schedule is
+// Invariants: load without a window is open loop, and each request is timed from its scheduled start, retries included. The schedule is
 // a function of the Size and the phases, so every process derives it alone. Every answer is checked against the receipts
 // of all shards, which they share in a table in memory.
 package largefleet
@@ -31,12 +31,15 @@ const (
 	instancesPerShard, resolversPerShard, maxSpareShards = 15_000, 100, 18
 	maxHostCount, maxInstanceCount                       = 1 << 20, 1 << 23
 
+	// setUpWindow keeps the set-up from saturating the machine, which starved hosts would take for a failure of their relays.
+	setUpWindow = 36_000
+
 	// faultDelay is the time from the start of a phase with a Duration to its fault.
 	faultDelay = 3 * time.Second
 	// lostDatacenter indexes sites.Datacenters. That site has the replicas r4 and r5.
 	lostDatacenter = 1
 	// A caller in an overload gives up after overloadTimeout, and any other after requestTimeout.
-	overloadTimeout, requestTimeout = 5 * time.Second, 3 * time.Minute
+	overloadTimeout, requestTimeout = 5 * time.Second, 4 * time.Minute
 	overloadFactor                  = 5
 	faultyPrefix                    = "faulty-"
 )
@@ -59,8 +62,8 @@ type Options struct {
 	Phases []string
 	// Duration, unless 0, replaces that of each phase that has one.
 	Duration time.Duration
-	// BootTime is the time over which the hosts of a cold restart start.
-	BootTime time.Duration
+	// Window, unless 0, bounds the pending requests of a burst or a cold restart. They are timed from its start anyway.
+	Window int
 	// HasDedicatedRelay gives the first relay to the hosts with a resolver, and to no other.
 	HasDedicatedRelay bool
 	// ReplicaCPUs, unless empty, is a list for taskset that confines all replicas.
@@ -79,7 +82,7 @@ type phaseKind uint8
 const (
 	loadPhase phaseKind = iota
 	enrolPhase
-	// startPhase starts the core of each host, and requests every certificate. It alone is closed loop.
+	// startPhase starts the core of each host, and requests every certificate.
 	startPhase
 	// cachePhase fills the caches of the resolvers.
 	cachePhase
@@ -103,8 +106,8 @@ type phase struct {
 	ChurnRate, RenewalRate, RevocationRate float64
 	// ReplacementRate counts starts that replace an instance of the lost datacenter.
 	ReplacementRate float64
-	// BootTime spreads the events of a restartPhase.
-	BootTime  time.Duration
+	// Window, unless 0, holds back further hosts while that many requests are pending.
+	Window    int
 	HasFaults bool
 	// Targets name the goals that apply without faults and with them.
 	Targets [2]target
@@ -150,7 +153,7 @@ func ListPhases() (names []string) {
 
 // listPhases returns the phases of a run, its set-up included.
 func (o *Options) listPhases() ([]phase, error) {
-	phases := []phase{{Name: "enrol", Kind: enrolPhase}, {Name: "start", Kind: startPhase}}
+	phases := []phase{{Name: "enrol", Kind: enrolPhase}, {Name: "start", Kind: startPhase, Window: setUpWindow}}
 	if o.ResolverCount > 0 {
 		phases = append(phases, phase{Name: "cache", Kind: cachePhase})
 	}
@@ -166,8 +169,8 @@ func (o *Options) listPhases() ([]phase, error) {
 		if next.Name, next.HasFaults = name, hasFaults; next.Duration > 0 {
 			next.Duration = cmp.Or(o.Duration, next.Duration)
 		}
-		if next.Kind == restartPhase {
-			next.BootTime = o.BootTime
+		if next.Duration == 0 {
+			next.Window = o.Window
 		}
 		phases = append(phases, next)
 	}
@@ -198,8 +201,8 @@ func (o *Options) complete() error {
 		return fmt.Errorf("--instances is %d, expected %d to %d", o.InstanceCount, max(o.HostCount, 100), maxInstanceCount)
 	case o.ShardCount < 1 || o.ShardCount%siteCount != 0:
 		return fmt.Errorf("--shards is %d, expected a positive multiple of %d", o.ShardCount, siteCount)
-	case o.ResolverCount < 0 || o.CRLHostCount < 0 || min(o.Duration, o.BootTime) < 0:
-		return fmt.Errorf("--resolvers is %d, --crl-hosts %d, --duration %v and --boot-time %v, expected no negative value", o.ResolverCount, o.CRLHostCount, o.Duration, o.BootTime)
+	case min(o.ResolverCount, o.CRLHostCount, o.Window) < 0 || o.Duration < 0:
+		return fmt.Errorf("--resolvers is %d, --crl-hosts %d, --duration %v and --window %d, expected no negative value", o.ResolverCount, o.CRLHostCount, o.Duration, o.Window)
 	case o.HasDedicatedRelay && o.RelayCount < 2:
 		return fmt.Errorf("--relays is %d, expected at least 2 with --dedicated-relay", o.RelayCount)
 	case slices.Contains(o.Faults, sites.FaultCutLink):

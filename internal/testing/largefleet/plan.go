@@ -119,19 +119,18 @@ func countStarts(phases []phase) (count int) {
 func (p *plan) addPhase(next *phase) []event {
 	switch next.Kind {
 	case startPhase, restartPhase:
-		return p.listEventsOfAllSlots(startEvent, next.BootTime)
+		return p.listEventsOfAllSlots(startEvent)
 	case burstPhase:
-		return p.listEventsOfAllSlots(renewalEvent, 0)
+		return p.listEventsOfAllSlots(renewalEvent)
 	default:
 		return p.scheduleLoad(next)
 	}
 }
 
-// listEventsOfAllSlots spreads the hosts over spread, in the order of their numbers.
-func (p *plan) listEventsOfAllSlots(kind eventKind, spread time.Duration) []event {
+func (p *plan) listEventsOfAllSlots(kind eventKind) []event {
 	events := make([]event, len(p.current))
 	for slot, instance := range p.current {
-		events[slot] = event{spread / time.Duration(p.HostCount) * time.Duration(p.instances[instance].host), instance, kind}
+		events[slot] = event{0, instance, kind}
 	}
 	return events
 }

@@ -121,6 +121,9 @@ func (r *report) describeRequests() {
 	if r.phase.Duration == 0 {
 		seconds := max(requests.Seconds, r.caches.Seconds)
 		r.addPart("%d in %.1f s, p50 %.0f, stall %.0f", requests.Verified, seconds, requests.P50, requests.MaxStall)
+		if r.phase.Window > 0 {
+			r.addPart("window %d", r.phase.Window)
+		}
 		isMet = isMet && toDuration(1000*seconds) <= goal.Limit
 	} else {
 		r.addPart("%d p50 %.0f p99 %.0f p99.9 %.0f stall %.0f lag %d", requests.Verified, requests.P50, requests.P99, requests.P999, requests.MaxStall, r.Lag.ComputeQuantile(0.99).Milliseconds())

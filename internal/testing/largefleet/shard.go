@@ -29,10 +29,7 @@ const (
 	leafKeyCount = 4096
 	// eventsPerTurn events run before the loop returns to replies and heartbeats.
 	eventsPerTurn = 128
-	// In the set-up the fleet has about setUpWindow requests pending. All at once
-	// would saturate the machine, and the starved hosts would take that for a failure of their relays.
-	setUpWindow  = 24_000
-	pollInterval = 20 * time.Millisecond
+	pollInterval  = 20 * time.Millisecond
 )
 
 // A shardSetup is the first message to a shard. A phase and then its start time follow for each phase. The shard answers
@@ -221,14 +218,11 @@ func (s *shard) getElapsed() time.Duration { return time.Since(s.start) }
 
 // dispatchEvents starts each event at its scheduled time, whatever has become of the earlier ones.
 func (s *shard) dispatchEvents() {
-	for count := 0; len(s.events) > 0; count++ {
+	for count, isFirstOfHost := 0, true; len(s.events) > 0; count++ {
 		next := s.events[0]
-		if s.phase.Kind == startPhase {
-			if s.getHost(next.instance) == nil && s.pendingCount > setUpWindow/s.ShardCount {
-				s.loop.After(pollInterval, s.dispatchEvents)
-				return
-			}
-			next.at = s.getElapsed()
+		if isFirstOfHost && s.phase.Window > 0 && s.pendingCount > s.phase.Window/s.ShardCount {
+			s.loop.After(pollInterval, s.dispatchEvents)
+			return
 		}
 		if lag := s.getElapsed() - next.at; lag < 0 {
 			s.loop.After(-lag, s.dispatchEvents)
@@ -242,6 +236,7 @@ func (s *shard) dispatchEvents() {
 			s.loop.Post(s.dispatchEvents)
 			return
 		}
+		isFirstOfHost = isLastOfHost
 	}
 }
 
