@@ -43,6 +43,8 @@ A revoked host then keeps its access only with fresh rows of an enrolled accompl
 - On a saturated machine the third path kept [a collapse](relay-routing.md) going, so a member that had recently answered a datagram was never dialled. But relays can make hosts use datagrams and then
   flood that port. Such a member is now dialled only in the last four rounds before the mark, which happens once and cannot sustain itself.
 - A relay that failed at once used up the eight prompt retries before those rounds. Rounds with an unreached member are now 2 s apart.
+- I took every late answer for the relay's fault. In a burst of a million certificates the generator's event loops lagged, and its hosts opened 18 million UDP sockets, which kept them lagging.
+  A throttled container would do the same to itself. A host whose own timer is over 150 ms late now takes no further path and no early retry, except in those four rounds.
 - The function that demotes a relay first came with its reply, so a silent relay was never demoted. A test that counted demotions found 62 of 75.
 - Members abstained when they heard under a quarter of the hosts. Relays and two liars can show three correct members a third of the live hosts each. With one region of three dead
   that is 22%, which kept the region in DNS for two more minutes. The threshold is now a fifth. Some gap is inherent: a threshold t holds while more than 3t of the hosts live.

@@ -30,6 +30,8 @@ const (
 	// each, that covers most of Timeout. A longer run is an outage, in which the rate returns to the usual one.
 	MaxPromptRetries = 8
 	retryDelay       = Interval / 8
+	// A host whose timer is later than maxLoopDelay has probably not read the answer yet, and further paths would only add to its load.
+	maxLoopDelay = 150 * time.Millisecond
 	// rankLifetime bounds how long heartbeats keep a connection to a replica that is not the preferred one.
 	rankLifetime = 10 * time.Minute
 	// A member that has answered a datagram is not dialled for datagramLifetime. Its silence then shows an overload or an
@@ -101,6 +103,8 @@ type delivery struct {
 	// pendingCount counts the paths that may still return acknowledgements.
 	pendingCount     int
 	hasSentDatagrams bool
+	// isHostLate is set if the host itself may be why the forwarder has not answered in time.
+	isHostLate bool
 }
 
 func (s *Sender) startRound() {
@@ -129,13 +133,17 @@ func (s *Sender) startRound() {
 	})
 }
 
+// isLastResort reports whether a round from startedAt takes every path, whatever that may add to an overload.
+func (s *Sender) isLastResort(startedAt time.Duration) bool {
+	return s.deliveredAt != 0 && startedAt >= s.deliveredAt+lastResortDelay && startedAt < s.deliveredAt+lastResortEnd
+}
+
 // chooseFallback returns the member of the third path, or nil. The index spreads the hosts over the candidates.
 func (s *Sender) chooseFallback(now time.Duration, membership *schema.Membership) *schema.Member {
 	if now < s.fallbackAt || !s.Cluster.HasRelays() {
 		return nil
 	}
-	isLastResort := s.deliveredAt != 0 && now >= s.deliveredAt+lastResortDelay && now < s.deliveredAt+lastResortEnd
-	candidates := slices.DeleteFunc(slices.Clone(s.unreached), func(id schema.MemberID) bool { return !isLastResort && now < s.datagramExpiry[id] })
+	candidates := slices.DeleteFunc(slices.Clone(s.unreached), func(id schema.MemberID) bool { return !s.isLastResort(now) && now < s.datagramExpiry[id] })
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -168,6 +176,9 @@ func (d *delivery) endPath() {
 
 func (d *delivery) sendDatagrams() {
 	if d.hasSentDatagrams || d.scope.Err() != nil {
+		return
+	}
+	if d.isHostLate = d.Scheduler.Now() > d.createdAt+ForwarderTimeout+maxLoopDelay && !d.isLastResort(d.createdAt); d.isHostLate {
 		return
 	}
 	if d.hasSentDatagrams = true; d.hasReachedAll() {
@@ -213,9 +224,14 @@ func (d *delivery) finishRound() {
 		d.Sender.scope.After(0, d.startRound)
 		return
 	}
+	nextAt := d.createdAt + Interval
+	if d.isHostLate && !result.IsDelivered {
+		d.unreached = nil
+		d.Sender.scope.After(nextAt-d.Scheduler.Now(), d.startRound)
+		return
+	}
 	d.updateForwarder(result)
 	d.updateFallback()
-	nextAt := d.createdAt + Interval
 	if result.IsDelivered {
 		d.failureCount, d.deliveredAt = 0, d.createdAt
 	} else if d.failureCount++; d.failureCount <= MaxPromptRetries {

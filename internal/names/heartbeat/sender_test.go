@@ -31,6 +31,8 @@ type fakeCluster struct {
 
 	// relayDelay is the time after which a forwarder answers.
 	relayDelay time.Duration
+	// loopDelay is added to each timer and each message of the host.
+	loopDelay time.Duration
 
 	heardAt                   map[schema.MemberID]time.Duration
 	datagramTargets, dialed   []schema.MemberID
@@ -51,6 +53,10 @@ func startSender(index uint32) *fakeCluster {
 	sender.Start(sched.NewScope(c), time.Second)
 	c.RunFor(time.Minute)
 	return c
+}
+
+func (c *fakeCluster) After(delay time.Duration, callback func()) {
+	c.Virtual.After(delay+c.loopDelay, callback)
 }
 
 func (c *fakeCluster) GetHostKey() ed25519.PrivateKey    { return c.hostKey }
@@ -191,6 +197,20 @@ func TestOverloadMakesAHostWithDatagramsDialOnlyBeforeItsDeadline(t *testing.T) 
 	if c.RunFor(5 * time.Minute); len(c.dialed) > 4 {
 		t.Errorf("the host has dialled %v, expected at most four members", c.dialed)
 	}
+}
+
+func TestStarvedHostAddsNoTrafficAndKeepsItsRelay(t *testing.T) {
+	c := startSender(0)
+	c.loopDelay, c.relayDelay, c.roundCount = time.Second, 3*time.Second, 0
+	if c.RunFor(5 * time.Minute); len(c.datagramTargets) > 4*len(allMembers) || len(c.dialed) > 4 || c.demotionCount > 0 || c.roundCount > 75+4 {
+		t.Errorf("%d rounds have %d datagrams, calls to %v and %d demotions, expected only those of four rounds", c.roundCount, len(c.datagramTargets), c.dialed, c.demotionCount)
+	}
+}
+
+func TestLyingRelayCannotSilenceASlowHost(t *testing.T) {
+	c := startSender(0)
+	c.loopDelay, c.selectRelayed = 3*maxLoopDelay/2, func() []schema.MemberID { return nil }
+	c.requireHeard(t, Timeout-Interval)
 }
 
 func TestOutageOrMarkMakesNoHostDialARunningMemberOrLeaveItsRelay(t *testing.T) {
