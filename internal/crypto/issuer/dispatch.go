@@ -43,7 +43,9 @@ type batch struct {
 
 func isFinished(pending *task) bool { return pending.finished }
 
-func (l *coordinatorLane) isBusy() bool { return l.waiterCount >= busyTargetCount }
+func (l *coordinatorLane) isBusy() bool {
+	return l.laneID != InteractiveLane && l.waiterCount >= busyTargetCount
+}
 
 func (l *coordinatorLane) countReady() int { return len(l.ready[Head]) + len(l.ready[Certificate]) }
 
@@ -111,7 +113,7 @@ func (l *coordinatorLane) dispatch() {
 		l.retryBatch(now, b)
 	}
 	// While other sessions keep the signers busy, a few targets wait for more.
-	for targetCount < l.window && (targetCount < busyTargetCount || l.countReady() >= busyTargetCount/2) {
+	for targetCount < l.window && (l.laneID == InteractiveLane || targetCount < busyTargetCount || l.countReady() >= busyTargetCount/2) {
 		startedCount := l.startBatch(now)
 		if startedCount == 0 {
 			break

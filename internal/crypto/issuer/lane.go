@@ -51,14 +51,17 @@ type laneLimits struct {
 	nonceCost, shareCost time.Duration
 }
 
+// interactiveWindow holds what the lane's quota admits in 400 ms, so that distance alone moves no target to the bulk lane.
+const interactiveWindow = 512
+
 var limitsByLane = [LaneCount]laneLimits{
 	BulkLane: {
 		class: sched.Bulk, maxWaiters: 1 << 18, window: 2048, minPoolSize: 8, maxPoolSize: 2048,
 		maxNonceBlocks: 1024, maxJobs: 6, nonceCost: 400 * time.Microsecond, shareCost: -200 * time.Microsecond,
 	},
 	InteractiveLane: {
-		class: sched.Urgent, maxWaiters: busyTargetCount - 1, window: busyTargetCount, minPoolSize: 8, maxPoolSize: 128,
-		maxNonceBlocks: 256, maxJobs: 2, nonceCost: 400 * time.Microsecond, shareCost: 400 * time.Microsecond,
+		class: sched.Urgent, maxWaiters: interactiveWindow - 1, window: interactiveWindow, minPoolSize: 8, maxPoolSize: interactiveWindow,
+		maxNonceBlocks: 2 * interactiveWindow, maxJobs: 2, nonceCost: 400 * time.Microsecond, shareCost: 400 * time.Microsecond,
 	},
 	UrgentLane: {
 		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64,

@@ -1,6 +1,7 @@
 package calling
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -97,6 +98,7 @@ func (a *Attempt[K]) Acknowledge() {
 	a.leaveWindow()
 	a.isAcknowledged = true
 	r.isSilent, r.roundTrip = false, caller.getNow()-a.startedAt
+	r.minRoundTrip = min(cmp.Or(r.minRoundTrip, r.roundTrip), r.roundTrip)
 	r.isSuspect, r.readBackoff.isSuspect = false, false
 	caller.scheduleDispatch(caller.getNow())
 }

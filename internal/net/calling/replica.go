@@ -16,7 +16,8 @@ const (
 	MaxAttemptsPerReplica = 512
 	// maxSharedWindow bounds the window of a replica that also gets urgent calls. So many requests fit in the 32 KiB
 	// that it reads ahead. More would wait in the socket, where a sync cannot overtake them. See journal/large-state.md.
-	maxSharedWindow = 32
+	// A distant replica gets that many for each sharedWindowPeriod of its round trip, since those are in transit.
+	maxSharedWindow, sharedWindowPeriod = 32, 10 * time.Millisecond
 
 	// A replica gets no retry for the RetryAfter of its refusal, between minTimeout and maxRetryDelay.
 	maxRetryDelay = 2 * time.Second
@@ -84,8 +85,8 @@ type replicaState[K comparable] struct {
 	// silentSince is the start of the first attempt after the last response, if isSilent.
 	silentSince time.Duration
 	isSilent    bool
-	// roundTrip is that of the last acknowledgement.
-	roundTrip time.Duration
+	// roundTrip is that of the last acknowledgement, and minRoundTrip the least, which includes no queue.
+	roundTrip, minRoundTrip time.Duration
 	// These count the pending attempts and the results of redundant calls.
 	redundantCount, resultCount int
 	resultAt                    time.Duration
@@ -272,7 +273,7 @@ func (c *Caller[K]) drawDoubledDelay(initial time.Duration, count int) time.Dura
 func (r *replicaState[K]) isFull() bool { return len(r.attempts) >= MaxAttemptsPerReplica }
 
 func (r *replicaState[K]) hasOpenWindow() bool {
-	return r.unacknowledgedCount < r.window && (!r.hasHadUrgentCall || r.unacknowledgedCount < maxSharedWindow)
+	return r.unacknowledgedCount < r.window && (!r.hasHadUrgentCall || r.unacknowledgedCount < maxSharedWindow*max(1, int(r.minRoundTrip/sharedWindowPeriod)))
 }
 
 func getRefusal(err error) *schema.Refusal {

@@ -86,3 +86,13 @@ func TestUrgentCallPassesTwoSilentReplicasDespiteDeclinedCopies(t *testing.T) {
 	f.startUrgentCall()
 	f.requireResults(2, 3100*time.Millisecond)
 }
+
+func TestSharedWindowCoversTheRequestsInTransit(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, func(f *fixture, a *attempt) { f.After(60*time.Millisecond, func() { serveAfter(0)(f, a) }) })
+	f.startUrgentCall()
+	f.RunFor(time.Second)
+	setBehaviour(f.replicas[1:], refuseWith(schema.Overloaded, time.Hour))
+	f.startRequests(2000)
+	f.requireResults(2001, 1500*time.Millisecond)
+}
