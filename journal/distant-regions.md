@@ -27,7 +27,8 @@ Hedges cost a replica about 0.2 of a core at this rate.
 - The deadline covers a bundle's round trip only after this member has sent one, and not for a repetition, which would extend it just when the leader is late.
 - Sending no bundles at a light load gave 623; 742 and 671; 759 in the last two rows. It was dropped, since the leader then sends a stall's whole backlog to six members.
 - A window with fixed room for the requests in transit gained nothing. On starved machines the measured round trip includes the wait for a processor, and the window oscillated.
-- Beside a busy fleet, a host with a backlog had 3 requests in flight, which is 15 a second at this distance. Such hosts now divide what 1,000 a second keep in transit.
+- Beside a busy fleet, a host with a backlog had 3 requests in flight, which is 15 a second at this distance. Such hosts now divide what 2,000 a second keep in transit.
+  Mass revocations showed two more causes. Such a host's hedges were taken by every replica, since its queue is no load. And a cancelled copy of a removal, which is never dropped, counted as waste.
 - The interactive signing lane held 127 targets, and moved the rest to the bulk lane, which takes two more round trips. Its quota bounds the rate anyway, so it now holds 511.
   At 1,800 a second through six relays, the healthy p99 of each quarter second fell from 240 to 310 to about 170.
 - A caller that also syncs left at most 32 requests unacknowledged, or 450 a second at 70 ms. A relay whose local replicas had failed fell behind. It now gets 32 for each 10 ms of its least round trip.

@@ -88,6 +88,14 @@ func (s *SharedQueue[T]) sumCounts(count func(*Queue[T]) int) int {
 // Len returns the number of queued values.
 func (s *SharedQueue[T]) Len() int { return s.sumCounts((*Queue[T]).Len) }
 
+// CountQueued returns the number of queued values of a direct account.
+func (s *SharedQueue[T]) CountQueued(account Account) int {
+	if owner := s.direct.accounts[account]; owner != nil {
+		return len(owner.queued)
+	}
+	return 0
+}
+
 // CountThrottled is Queue.CountThrottled for all shares.
 func (s *SharedQueue[T]) CountThrottled() int { return s.sumCounts((*Queue[T]).CountThrottled) }
 

@@ -85,7 +85,7 @@ func (c *Client) Submit(id uint64, encoded []byte, reply func(protocol.Message))
 
 // Hedge is Submit for a protocol.Hedge.
 func (c *Client) Hedge(id uint64, encoded []byte, reply func(protocol.Message)) *schema.Refusal {
-	if refusal := c.frontend.checkHedge(); refusal != nil {
+	if refusal := c.frontend.checkHedge(c.getPayer()); refusal != nil {
 		return refusal
 	}
 	return c.Submit(id, encoded, reply)
@@ -94,7 +94,7 @@ func (c *Client) Hedge(id uint64, encoded []byte, reply func(protocol.Message)) 
 // SubmitRelayed is Submit or Hedge with signed permanent refusals. Only a granted relay selects the account.
 func (c *Client) SubmitRelayed(id uint64, call *protocol.RelayedSubmit, reply func(protocol.Message)) *schema.Refusal {
 	if call.IsHedge {
-		if refusal := c.frontend.checkHedge(); refusal != nil {
+		if refusal := c.frontend.checkHedge(c.getPayer()); refusal != nil {
 			return refusal
 		}
 	}

@@ -3,6 +3,7 @@ package ingress
 import (
 	"time"
 
+	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -15,7 +16,7 @@ const (
 	lightRequestsPerSecond = 4000
 	roundTripsPerRequest   = 3
 	// Beside many accounts with few requests, those with backlogs share this fraction of that rate.
-	bulkTransitDivisor = 4
+	bulkTransitDivisor = 2
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
 	maxCountedLoad      = 512
 	maxCountedRoundTrip = 150 * time.Millisecond
@@ -44,9 +45,10 @@ func (f *Frontend) CountQueued() int {
 }
 
 // checkHedge declines an optional request, except at a light load. The load is that of this replica's own
-// queue, which no other member controls. See journal/calling-policy.md.
-func (f *Frontend) checkHedge() *schema.Refusal {
-	if !f.isLoadLight() {
+// queue, which no other member controls. See journal/calling-policy.md. It omits throttled accounts, so the
+// caller's own queue counts too, unless a refusal would make a relay hold back the hedges of its other hosts.
+func (f *Frontend) checkHedge(payer admission.Payer) *schema.Refusal {
+	if !f.isLoadLight() || payer.Relay == "" && f.queue.CountQueued(payer.Account) >= minLightLoad {
 		return protocol.RefuseFor(f.EstimateOwnWait()/4, schema.Overloaded, "%s takes no hedge with %d requests in progress", f.Name, f.countLoad())
 	}
 	return nil

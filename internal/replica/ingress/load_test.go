@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/schema"
 )
 
 func TestDistanceRaisesTheLightLoadAndNotTheLeadersDeadline(t *testing.T) {
@@ -18,9 +21,20 @@ func TestDistanceRaisesTheLightLoadAndNotTheLeadersDeadline(t *testing.T) {
 		expectedQueuedCount int
 	}{{0, false, 400}, {20 * time.Millisecond, false, 280}, {70 * time.Millisecond, true, minLightLoad}} {
 		f.roundTrip = step.roundTrip
-		if isLight, count := f.frontend.checkHedge() == nil, f.frontend.CountQueued(); isLight != step.isLight || count != step.expectedQueuedCount {
+		if isLight, count := f.frontend.checkHedge(admission.Payer{}) == nil, f.frontend.CountQueued(); isLight != step.isLight || count != step.expectedQueuedCount {
 			t.Errorf("with a round trip of %v, a hedge is taken: %t, and %d requests count as queued; expected %t and %d",
 				step.roundTrip, isLight, count, step.isLight, step.expectedQueuedCount)
 		}
+	}
+}
+
+func TestThrottledAccountGetsNoHedgeAndDelaysNoOthers(t *testing.T) {
+	f, throttled := newFixture(t), admission.Payer{Account: "throttled"}
+	for range minLightLoad + 1 {
+		f.frontend.queue.Push(nil, throttled, schema.PriorityService, 0, 0)
+	}
+	f.frontend.queue.Pop().Release(false)
+	if own, other := f.frontend.checkHedge(throttled), f.frontend.checkHedge(admission.Payer{Account: "other"}); own == nil || other != nil {
+		t.Errorf("its own hedge gets %v and another's %v, expected a refusal and none", own, other)
 	}
 }

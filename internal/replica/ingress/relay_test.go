@@ -98,9 +98,9 @@ func TestInvalidRequestsSlowOnlyTheirHostOrRelay(t *testing.T) {
 		f.Clock.RunFor(time.Second)
 		f.submitRelayed(f.frontend.NewClient(getKey(test.honestRelay)), 1, "host-199", f.signRegister("host-199", 0))
 		f.Clock.RunFor(time.Millisecond)
-		if len(f.forwarded) != 1 || len(f.replies) > 400 || f.frontend.checkHedge() != nil {
+		if len(f.forwarded) != 1 || len(f.replies) > 400 || f.frontend.checkHedge(admission.Payer{}) != nil {
 			t.Errorf("%s: %d valid requests were forwarded and %d invalid ones examined in 1s, and a hedge gets %v; expected 1, at most 400 and no refusal",
-				name, len(f.forwarded), len(f.replies), f.frontend.checkHedge())
+				name, len(f.forwarded), len(f.replies), f.frontend.checkHedge(admission.Payer{}))
 		}
 	}
 }

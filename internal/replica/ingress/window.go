@@ -70,7 +70,9 @@ func (f *Frontend) popForWindow(freeCount int) *submission {
 // moveToWindow moves a submission from its queue into its window.
 func (f *Frontend) moveToWindow(s *submission) {
 	index, isLogged := f.Executor.GetView().FindRequest(&s.Verified)
-	if isLogged && s.isAbandoned() {
+	if isLogged && s.isAbandoned() { // The copy of a removal stays queued after another replica has answered.
+		f.releaseTickets(s, f.completion.isFailover(s, index))
+		f.completion.served.addIndex(index)
 		f.dropSubmission(s)
 		return
 	}
