@@ -25,8 +25,9 @@ func TestAlertRules(t *testing.T) {
 
 func TestNamedMetricsAreExported(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster := harness.StartCluster(t, devcluster.Options{RelayCount: 1})
 	cluster.StartReadyAgent()
+	waitForText(t, cluster.StatusURL(1)+"/metrics", "septet_replica_fleet_relay_up")
 	replicaMetrics, agentMetrics := getBody(t, cluster.StatusURL(1)+"/metrics"), getBody(t, cluster.AgentStatusURL()+"/metrics")
 	for _, path := range []string{rulesPath, "../../docs/operations.md", "../../docs/agent.md"} {
 		for _, name := range regexp.MustCompile(`septet_(replica|agent)_\w+`).FindAllString(harness.ReadFile(t, path), -1) {
