@@ -76,6 +76,10 @@ into handshakes, which made the relays slower still. 6,000 hosts confined to fou
 The rest were those of heartbeats, which dial a member that has not answered a datagram. That path exists for networks without UDP, so a member that has answered one in the last ten minutes
 is no longer dialled. 4,502 of the relay dials were third relays of requests whose hedge a relay had accepted: it was slow with few requests in progress, so it now also declines by latency.
 
+That was not enough. At full size the windowed start then made no dial of a replica, but a burst of all 1,000,000 instances with two paused replicas still collapsed: the generator's loops, with 4,200
+hosts each, fell seconds behind, and every host took its own late timers for failures of its relays. It issued 322,737 certificates in 193 s, with 18 million datagrams and 3.1 million dials, and live hosts were
+marked. A timer that fires late now starts no third relay, and [heartbeats](heartbeat-paths.md) follow the same rule. A real host has a loop of its own, but a starved one should not add load either.
+
 The price is that relays which all lie can hold a request of a fleet with 30 relays for up to five minutes. A certificate's expiry and a command's deadline still shorten that.
 
 ## Relays fail together

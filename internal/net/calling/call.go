@@ -230,8 +230,14 @@ func (c *Call[K]) scheduleHedge() {
 	case !c.isFannedOut():
 		timeout = max(c.MinTimeout, caller.drawDoubledDelay(caller.getTimeout(), len(c.attempts)))
 	}
+	dueAt := caller.getNow() + timeout
 	caller.config.Scheduler.After(timeout, func() {
-		if c.timerID == timerID && len(c.attempts) > 0 {
+		switch {
+		case c.timerID != timerID || len(c.attempts) == 0:
+		case caller.config.SilenceTimeout > 0 && !c.isUrgent() && len(c.attempts) > caller.maxFaulty && caller.getNow() > dueAt+minTimeout:
+			// The host's own loop is behind, so the replies may be queued there.
+			c.scheduleHedge()
+		default:
 			c.startHedge()
 		}
 	})
