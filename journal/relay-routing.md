@@ -98,3 +98,20 @@ After a long outage every relay's lease has lapsed, so the log lists none for a 
 If all relays of a datacenter are marked down, the service keeps their endpoints, as any service does. Hosts then probe one every 30 to 45 s, which also brings them back.
 
 Electing relays among the agents was considered and is not needed: a dead relay is marked down, and hosts move to the others.
+
+## Results
+
+On one machine with 32 cores, one run each of `tools/fleet/measure-hosts`, before the rule for late timers:
+
+| Case | Result |
+|---|---|
+| 100,000 hosts start 1,000,000 instances, 24,000 requests at a time | 126 s; 202,847 dials of relays and none of a replica; 88 sockets at a replica |
+| `h5`: a burst of 160,000 from 1,000 hosts without relays | 4.3 s; 11.8 core-seconds per replica; 569 sockets |
+| `h5`: the same from 40,000 hosts behind 12 relays | 8.6 s; 17.7 core-seconds, or 1.5 times as many; 62 sockets; no dial of a replica |
+
+The 1.5 misses the goal of 1.25. Wrong guess: that the second copies caused duplicate signatures, since signing was 55% of the difference between two profiles. At a quarter of the size, the replicas' counters show
+41,895 signatures for 40,000 certificates behind relays, and 50,568 without. Both bursts then took equally long, and the ratio was 1.08 (4.1 against 3.8 core-seconds, on a shared machine). So the difference
+probably follows the burst's duration: the generator and the relays compete with the replicas for the cores, and a replica pays for each batch and each signing session.
+
+A relay's connection holds about 13 kB and no goroutine, and a host's has one goroutine. Neither limits the fleet on one machine, so neither was changed. A host signed and verified a certificate for each dial,
+5.5% of its time at a start. No server reads that signature, so the host now puts its key into a constant certificate.
