@@ -21,6 +21,10 @@ a load average above 100. All seven replicas share two cores. In this small flee
 at 2,900 with 300 in use, then 2,900 in use at a latency of 3.3 s, then 16. It is now a base plus the answers of the last half second, which by Little's law cannot overshoot.
 By itself that run was worse, and the view changed. Checking arrivals, most of which were then dropped, took 15% of a replica, and probably starved consensus.
 
+With 120,000 instances and 20 s, 83% of commits then reached a caller. Large batches answered a whole window at once, so it replaced itself at any size, and reached 1,185.
+Counting a late answer by the fraction of it that was timely gave 87%, and lowered the median from 3.0 to 2.4 s. A quiet host's p99 stayed at 5 s. The window's latency peaks in the first seconds, while the hosts make 4,000 handshakes with
+replicas that have 0.3 of a core each; afterwards a request spends about 1.4 s in the window. The last seconds lose commits too, when only old requests are left and the capacity has no better use.
+
 **Late checks.** Behind a backlog a request is only parsed, for its priority and deadline. A false priority gains one turn and lowers the account's limit.
 Control requests and those of unenrolled keys are checked at once, since their queue or account depends on the result.
 

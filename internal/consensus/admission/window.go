@@ -37,7 +37,9 @@ func (w *WindowLimit) getRecentCount(now time.Duration) float64 {
 
 // ObserveAnswer takes one request's time in the window, of which networkTime is due to distance.
 func (w *WindowLimit) ObserveAnswer(now, latency, networkTime time.Duration) {
-	w.recentCount, w.countedAt, w.period = w.getRecentCount(now)+1, now, queueingTime+networkTime
+	// A late answer counts less. Otherwise a window whose answers all come at once would replace itself at any size.
+	period := queueingTime + networkTime
+	w.recentCount, w.countedAt, w.period = w.getRecentCount(now)+float64(period)/float64(max(latency, period)), now, period
 	switch {
 	case latency > severeLatency:
 		w.baseReduction += 2

@@ -35,3 +35,20 @@ func TestWindowLimitReturnsToItsBaseAfterABacklog(t *testing.T) {
 		t.Errorf("limit is %d and later %d, expected %d and %d", busy, idle, maxUnansweredRequests, maxBaseRequests)
 	}
 }
+
+func TestWindowThatIsAnsweredAtOnceStaysShort(t *testing.T) {
+	const rate = 400
+	var limit WindowLimit
+	var now, latency time.Duration
+	for range 50 {
+		count := limit.Get(now)
+		latency = time.Duration(count) * time.Second / rate
+		now += latency
+		for range count {
+			limit.ObserveAnswer(now, latency, 0)
+		}
+	}
+	if latency > targetLatency {
+		t.Errorf("latency is %v, expected at most %v", latency, targetLatency)
+	}
+}
