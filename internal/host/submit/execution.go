@@ -132,10 +132,10 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 			return result, cmp.Or(err, store.CheckHeadEpoch(&reply.Receipt.Head, sentEpoch))
 		}, func(result *Result, err error) {
 			switch {
+			case e.request.Signed == nil && isPrunedCommit(err): // Only this call can have committed it.
+				done(nil, e.NewOutcomeUnknownError(request, errors.New(err.Error())))
 			case mayBePublished && peers.IsUnavailable(err):
 				done(nil, e.NewOutcomeUnknownError(request, err))
-			case e.request.Signed == nil && peers.IsRejected(err, schema.Conflict) && slices.ContainsFunc(FindRejection(err).Reasons, protocol.IsPruned):
-				done(nil, e.NewOutcomeUnknownError(request, err)) // Only this call can have committed it.
 			case peers.IsRejected(err, schema.Expired):
 				e.resolveExpiry(head, sent, err, done)
 			default:
@@ -143,6 +143,15 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 			}
 		})
 	}))
+}
+
+// isPrunedCommit reports whether err is a rejection, confirmed or not, of a request that has committed.
+func isPrunedCommit(err error) bool {
+	rejected := FindRejection(err)
+	if unconfirmed, isUnconfirmed := errors.AsType[*peers.UnconfirmedRejectionError](err); isUnconfirmed {
+		rejected = unconfirmed.Rejection
+	}
+	return rejected != nil && rejected.Refusal.Code == schema.Conflict && slices.ContainsFunc(rejected.Reasons, protocol.IsPruned)
 }
 
 // selectRoute sends the operations of hosts through relays. Those of admins and operators are few, and may revoke a relay.
