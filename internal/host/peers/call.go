@@ -16,8 +16,6 @@ import (
 // Options vary a call. The zero value asks the primary replica, and others after a timeout.
 type Options struct {
 	Route Route
-	// FallbackDelay, unless 0, is the time after which a call ViaRelays goes to the replicas too, whatever the relays claim.
-	FallbackDelay time.Duration
 	// WaitsAtRelays counts any refusal from the verification of a relay's reply as temporary. It is for a reply that
 	// correct relays cannot supply during an outage.
 	WaitsAtRelays bool

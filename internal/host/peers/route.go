@@ -127,8 +127,6 @@ func (c *call) callRelays() {
 	case now < r.record.bypassEnd:
 		r.isBypassing = true
 		c.callReplicas()
-	case c.options.FallbackDelay > 0:
-		c.scope.After(c.options.FallbackDelay, c.fallBackToReplicas)
 	default:
 		r.awaitsHandshake = c.set.findConnectedRelay() == nil
 		c.scope.After(c.limitFallbackDelay(minFallbackDelay), c.handleStall)
