@@ -72,6 +72,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Revoking a certificate blocks its instance](certificate-revocation-blocks-renewal.md)
 - [The name trie announces the latest CRL](current-revocation-list.md)
 - [Bounding and serving large CRLs](large-revocation-lists.md)
+- [CRLs are kept, sent and held as encoded entries](revocation-changes.md)
 - [Replacing the root instead of listing a long loss](root-replacement.md)
 
 ## Requests and state
@@ -126,6 +127,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)
 - [Each registration belongs to one incarnation of one process](incarnations.md)
 - [Heartbeats are dated rows with acknowledgements](heartbeat-rows.md)
+- [Heartbeats take a relay, then datagrams, then a connection](heartbeat-paths.md)
+- [A lost region leaves DNS through the endpoint queue](region-loss.md)
 
 ## Storage and auditing
 

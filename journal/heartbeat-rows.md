@@ -43,5 +43,5 @@ connections and dials that began during the cut stay dead for up to 5 s after it
 
 ## Limits
 
-- A host behind a relay now keeps one connection to a replica, until relays forward rows. Rows do not yet travel over UDP, and keys are not stored across restarts.
+- Keys are not stored across restarts. [heartbeat-paths.md](heartbeat-paths.md) adds relays and datagrams.
 - A liar that withholds a process's opening until that has died gives it a fresh timeout. The request's validity bounds that.

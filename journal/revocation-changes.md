@@ -46,5 +46,9 @@ Workload API until their certificates expire. A holder that is only cut off must
 
 With the entries encoded it was 153 bytes. Applying a patch with one copy in place of two gave no gain (167 and 169), since the peak follows the live heap. The rest came from keeping the PEM only while it is written.
 
+With 150,000 revocations in two minutes, 600 hosts and 12 that follow the CRL, on a busy machine, a revocation was in a host's list after 1.9 s at p99. A replica spent 22 of its 152 processor seconds
+on SHA-512 for the signatures, and 17 on the blocks and their SHA-256 in execution. Neither depends on the number of hosts. The first run at full size never ended, because revocations committed at only 600 a second.
+That was the request path, not the CRL.
+
 **Wrong guesses.** I first hid the deadline of a fetch from the routing, so that a late signature would not send the fleet to the replicas. With three withholding relays a list then sometimes took over a
 minute. The routing now remembers a stall across calls, and the special case is deleted.
