@@ -89,6 +89,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [A client verifies the epoch chain once](chain-verified-once.md)
 - [What one request costs the state machine](state-execution-cost.md)
 - [Executing a storm of first issuances](state-storm-cost.md)
+- [Tries in an arena](trie-arena.md)
+- [The state that churn leaves](churn-state.md)
 - [When a client sends a request to a second replica](client-hedging.md)
 - [One calling policy, with one budget](calling-policy.md)
 - [Only the replica admits a hedge](hedge-admission.md)
@@ -134,6 +136,7 @@ choice. Entries record what was true when they were written. Current figures are
 
 - [Telling a torn write from corruption](wal-framing.md)
 - [The log's files](log-store-layout.md)
+- [The compression level of entry bundles](log-compression-level.md)
 - [Repairing a snapshot that no peer has](snapshot-repair.md)
 - [How stored tiles are verified, and what a proof costs](log-tile-verification.md)
 - [What an auditor may conclude from untrusted heads](audit-heads-and-evidence.md)

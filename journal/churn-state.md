@@ -1,0 +1,46 @@
+# The state that churn leaves
+
+## Problem
+
+A fleet of 1,000,000 instances with 1,000 starts and stops a second must fit a replica of 4 GB, which restarts in 10 s. `BenchmarkChurn` runs it in log time, with 100,000 hosts,
+1-hour certificates and half of the stops within a minute of the start. At a tenth of that size the state did level off after an hour, but at 447 MB, or 4.5 GB in full.
+
+| At a tenth | Records | Bytes each in the arena and the timers |
+|---|---|---|
+| Instances, with registration and name | 100,000 | about 1,050 |
+| Tombstones | 360,000 | 360 |
+| Pages of released certificates | 325,000 | 264 |
+
+A tombstone lasts for an hour whatever the lifetime, because a withheld request is valid for that long. My first levelling test warmed up for two lifetimes of 20 minutes, and failed for that reason.
+
+## Released certificates
+
+| Option | Outcome |
+|---|---|
+| No page: find a host's tombstones through an index | It saves as much. But a dry run has no index, and an instance that is leased again would still need pages. Not built. |
+| Append to the host's latest page | The host record needs a pointer, and a page outlives its first certificate by the time that 16 take. Not built. |
+| **One open page for each host and rounded expiry** | 96,000 pages in place of 325,000. The heap fell from 447 to 385 MB. |
+
+The key follows from the certificate, so a release reads one page. A full page moves to the key of its first certificate. It is a rule of state version 4.
+
+Leaves without their stored hash would save 350 MB in full, and cost a hash of the sibling at each insertion and in each name delta. Not built.
+
+## Snapshots
+
+One was due every 100,000 entries, which is 1.4 GB every 40 s for this fleet. The interval is now at least one entry per 32 leaves: 275,000 entries, or 5 kB written for each.
+A longer one would lengthen the restart, which replays them.
+
+## Replay
+
+The Replayer kept every changed record in a map, so an auditor held the state twice. It also kept a second trie for the kinds of records that
+are scanned, and hashed that on its serial stage before each scan, which every release makes. It now uses the executor's overlay, with a layer for each unfinished group.
+At a twentieth, on a busy machine and in one run each, 13,755 entries of churn replayed in 0.35 s instead of 0.57.
+
+An overlay keeps deletions, so the scan for expired requests would pass those of all unfinished groups in every batch. It now starts at the last batch's age.
+
+FULL
+
+## Beyond 2^32 entries
+
+The fleet's log reaches that in 19 days. Reading found no 32-bit index in the store, the proofs, the sequence numbers or the auditor, and a test agreed: it pads a real log with
+copies of one entry, whose subtrees have one hash for each height, and stores only the tiles on two paths. The fixed size that remains is 2^38 entries, or three years at this rate without a pause.
