@@ -14,7 +14,7 @@ const (
 	// The heap's goal is at least heapTarget bytes. It exceeds the live bytes by minHeadroom, and by headroomPercent of those
 	// outside the arena, which are what a collection scans. Unlike a memory limit, that cannot make the collector
 	// run continuously. See journal/burst-roofline.md and journal/trie-arena.md.
-	heapTarget, minHeadroom, headroomPercent = 700_000_000, 300_000_000, 80
+	heapTarget, minHeadroom, headroomPercent = 700_000_000, 200_000_000, 50
 	// smallFleetGCPercent caps the goal while the fleet is too small for a storm.
 	smallFleetGCPercent = 200
 	tuningInterval      = 250 * time.Millisecond

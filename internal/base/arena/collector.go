@@ -15,7 +15,7 @@ import (
 // smaller once idleFactor times the duration of the last one has passed, so only a burst trades memory for processor time.
 const (
 	minTriggerLength                  = 4 << 20
-	burstGoalDivisor, idleGoalDivisor = 10, 40
+	burstGoalDivisor, idleGoalDivisor = 14, 40
 	idleFactor                        = 16
 )
 
