@@ -101,6 +101,14 @@ func (n *header) countCommonBits(key *Key) int {
 
 func (n *header) contains(key *Key) bool { return n.countCommonBits(key) == int(n.depth) }
 
+// findShallowSide returns the side of the key that starts with leading, if n branches within those 64 bits and
+// contains the key. It is all that most steps of a lookup need.
+func (n *header) findShallowSide(leading uint64) (side int, found bool) {
+	depth := uint(n.depth)
+	difference := (binary.BigEndian.Uint64(n.keyHead[:]) ^ leading) >> ((63 - depth) & 63)
+	return int(leading >> ((63 - depth) & 63) & 1), depth < 64 && difference <= 1
+}
+
 // overlaps reports whether the prefix of n contains prefix or is contained in it.
 func (n *header) overlaps(prefix *Prefix) bool {
 	return n.countCommonBits(&prefix.key) >= int(min(n.depth, prefix.length))

@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"encoding/binary"
 	"runtime"
 	"slices"
 )
@@ -26,15 +27,24 @@ func advanceWalks(walks []walk, loadSiblings bool) {
 	for len(walks) > 0 {
 		count := 0
 		for _, w := range walks {
-			switch n := w.node; {
+			n := w.node
+			side, found := n.findShallowSide(binary.BigEndian.Uint64(w.key[:]))
+			switch {
+			case found:
 			case !n.contains(w.key):
+				continue
 			case n.kind == kindInner:
-				side := getBit(w.key, int(n.depth))
-				walks[count], siblings[count] = walk{n.getChild(side).header, w.key}, n.getChild(1-side).header
-				count++
-			case !loadSiblings:
-				loaded |= loadValue(n.getValue())
+				side = getBit(w.key, int(n.depth))
+			default:
+				if !loadSiblings {
+					loaded |= loadValue(n.getValue())
+				}
+				continue
 			}
+			if walks[count] = (walk{n.getChild(side).header, w.key}); loadSiblings {
+				siblings[count] = n.getChild(1 - side).header
+			}
+			count++
 		}
 		walks = walks[:count]
 		for i, w := range walks {

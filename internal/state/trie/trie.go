@@ -15,6 +15,7 @@ package trie
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 
 	"github.com/lomafreight/septet/internal/base/arena"
@@ -33,7 +34,14 @@ func (t Trie) Get(key Key) ([]byte, bool) { return t.AppendValue(nil, key) }
 // AppendValue appends the value of key to buffer, and reports whether key is present.
 func (t Trie) AppendValue(buffer []byte, key Key) ([]byte, bool) {
 	defer t.pin.KeepAlive()
-	n := t.root
+	n, leading := t.root, binary.BigEndian.Uint64(key[:])
+	for !n.isNil() {
+		side, found := n.findShallowSide(leading)
+		if !found {
+			break
+		}
+		n = n.getChild(side)
+	}
 	// Without the comparison, a key of an absent prefix would walk a whole path of another one.
 	for !n.isNil() && n.contains(&key) {
 		if n.kind == kindLeaf {
