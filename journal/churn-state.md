@@ -38,7 +38,33 @@ At a twentieth, on a busy machine and in one run each, 13,755 entries of churn r
 
 An overlay keeps deletions, so the scan for expired requests would pass those of all unfinished groups in every batch. It now starts at the last batch's age.
 
-FULL
+The overlay has a cost. A renewal used to find its record in the map, and now reads the trie. Audits of 1,500,000 renewals on 8 cores, alternating, beside other benchmarks:
+
+| Certificates per seal | Replayer | Entries/s | Peak MB |
+|---|---|---|---|
+| 1 | map | 118,000, 117,000, 118,000 | 1,906 to 1,928 |
+| 1 | **overlay** | 109,000, 105,000, 113,000 | 1,727 to 1,824 |
+| 1,000 | map | 104,000, 103,000, 106,000 | 2,702 to 3,263 |
+| 1,000 | **overlay** | 94,000, 94,000, 98,000 | 2,300 to 2,925 |
+
+That is 8% slower, and the last row misses the goal of 100,000. I kept the overlay for churn, and because the map grew to the size of the state. The serial stage is the limit, and lookups with their prefetch are a quarter of it.
+A bounded cache of recent records would probably win the loss back. Not built.
+
+## At full size
+
+One run of `BenchmarkChurn` on four cores, with the arena's trigger for bursts:
+
+| Log time | Live heap, MB | Of it, the arena's pages | Of those, live nodes | Records |
+|---|---|---|---|---|
+| 15 minutes | 2,187 | 1,893 | 1,439 | 3.6 million |
+| 30 | 2,710 | 2,362 | 1,816 | 4.8 |
+| 45 | 3,187 | 2,782 | 2,202 | 5.9 |
+| 60 | 3,631 | 3,168 | 2,600 | 7.1 |
+| 75 | 3,721 | 3,218 | 2,579 | 7.1 |
+
+So the state levels off at 3.1 GB without its garbage. A replica adds its queues, name versions and headroom, and I estimate 4 GB for it. No replica has run that hour.
+The run reached its timeout before it reported the restart. From a tenth and a twentieth, restoring would take 5 to 6 s, and replaying a whole interval up to 7 s more.
+After a storm of 1,600,000, a real replica was ready 3.7 s after `kill -9`, and 14.2 s after a start without data (`RESTART=1 tools/fleet/measure-storm 1600000`, one run).
 
 ## Beyond 2^32 entries
 

@@ -57,7 +57,33 @@ two rounds the VM waited for its host for a fifth and a seventh of the time, so 
 
 The arena saves a fifth of the processor and a third of the memory at this size. The last row shows no gain beyond the noise: this build has no vector code, and a storm removes no key.
 
-MICRO
+`BenchmarkUpdate` on one core, while other benchmarks used others: µs per update of 1,600,000 leaves, three runs.
+
+| Version | Batches of 10 | Of 500 | Of 4,000 |
+|---|---|---|---|
+| Pointers, f5a1900a | 12.5, 17.0, 13.3 | 11.6, 10.2, 9.9 | 9.2, 9.3, 9.6 |
+| Arena, d86a6e83 | 6.9, 6.7, 5.5 | 5.1, 5.6, 4.2 | 3.3, 4.3, 4.2 |
+| Hashing by level, portable | 7.1, 7.1, 7.6 | 5.5, 5.9, 5.7 | 4.5, 5.6, 4.5 |
+| The same with `GOEXPERIMENT=simd` | 6.8, 6.2, 6.0 | 4.8, 5.6, 4.3 | 3.9, 4.3, 3.1 |
+
+The arena halves an update. Hashing by level is a loss of about a tenth in the portable build, and on this processor the vector code only wins that back. I had expected a gain of a third. It stays
+because releases use the vector code, and the lanes hash twice as fast on Sapphire Rapids. No run has shown that gain in the trie.
+
+One storm of 1,600,000 with the vector code, on a busy host and beside another benchmark, took 93 s and peaked at 2,558 MB. Its shares of a replica's processor time:
+
+| Work | Share |
+|---|---|
+| Merging and hashing both tries | 12.4% |
+| Lookups | 2.8% |
+| Go's marking; the arena's collection | 2.5%; 1.8% |
+| Compression | 3.6% |
+| Snapshots | 3.3% |
+| Indexes | 1.2% |
+
+Marking had been 29%. With the collectors that cheap, the headroom then went from 300 to 200 MB and the trigger from a tenth to a fourteenth. That should save about 170 MB, and was not measured alone.
+Two fifths of a merge are hashing, and most of the rest is cache misses on siblings and on reused slots. Go has no prefetch instruction for a store.
+
+A lookup now compares one word per level above bit 64. In three noisy profiles of an audit, `Get` went from 0.37, 0.23 and 0.31 s to 0.26, 0.36 and 0.19, which proves no gain.
 
 ## What I got wrong
 
