@@ -48,7 +48,8 @@ The overlay has a cost. A renewal used to find its record in the map, and now re
 | 1,000 | **overlay** | 94,000, 94,000, 98,000 | 2,300 to 2,925 |
 
 That is 8% slower, and the last row misses the goal of 100,000. I kept the overlay for churn, and because the map grew to the size of the state. The serial stage is the limit, and lookups with their prefetch are a quarter of it.
-A bounded cache of recent records would probably win the loss back. Not built.
+So a cache of at most 400,000 changed instance records now precedes the overlay. In four alternating profiles on a busy machine, loading a
+record fell from 23 to 30% of that stage to 12 to 16%, and storing rose by about 5 points. Audits of 1,200,000 entries took 9.9, 8.5, 8.4 and 8.7 s against 8.3, 9.8, 8.4 and 10.1, which is within the noise.
 
 ## At full size
 

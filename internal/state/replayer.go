@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -45,7 +46,12 @@ type replayRecords struct {
 	overlay
 	// groups is parallel to the layers.
 	groups []*ReplayGroup
+	// instances has the latest value, or nil, of recently changed instance records, which saves a renewal the walk of the trie.
+	instances map[trie.Key][]byte
 }
+
+// At maxCachedInstances, which take about 150 MB, the cache starts again. See journal/churn-state.md.
+const maxCachedInstances = 400_000
 
 // startGroup drops the layers of the finished groups, and adds one for group.
 func (r *replayRecords) startGroup(group *ReplayGroup, updateCount int) {
@@ -53,17 +59,52 @@ func (r *replayRecords) startGroup(group *ReplayGroup, updateCount int) {
 		r.base = *r.groups[0].finishedRecords.Load()
 		r.groups, r.layers = slices.Delete(r.groups, 0, 1), slices.Delete(r.layers, 0, 1)
 	}
+	if r.instances == nil || len(r.instances) >= maxCachedInstances {
+		r.instances = map[trie.Key][]byte{}
+	}
 	layer := new(updateLayer)
 	layer.grow(updateCount)
 	r.groups, r.layers = append(r.groups, group), append(r.layers, layer)
 }
 
-func (r *replayRecords) Store(key trie.Key, record wire.Message) {
-	r.Set(key, r.values.encodeValue(record))
+func (r *replayRecords) Get(key trie.Key) ([]byte, bool) {
+	if recordKind(key[0]) == kindInstance {
+		if value, isCached := r.instances[key]; isCached {
+			return value, value != nil
+		}
+	}
+	return r.overlay.Get(key)
 }
+
+// PrefetchValues overwrites keys.
+func (r *replayRecords) PrefetchValues(keys []trie.Key) {
+	var loaded byte
+	uncached := keys[:0]
+	for _, key := range keys {
+		if value := r.instances[key]; value != nil {
+			loaded |= value[0] | value[len(value)/2] | value[len(value)-1]
+		} else {
+			uncached = append(uncached, key)
+		}
+	}
+	runtime.KeepAlive(loaded)
+	r.overlay.PrefetchValues(uncached)
+}
+
+func (r *replayRecords) Store(key trie.Key, record wire.Message) {
+	if recordKind(key[0]) == kindInstance { // a cached value must not retain a chunk of the buffer
+		r.Set(key, wire.Marshal(record))
+	} else {
+		r.Set(key, r.values.encodeValue(record))
+	}
+}
+
 func (r *replayRecords) Delete(key trie.Key) { r.Set(key, nil) }
 
 func (r *replayRecords) Set(key trie.Key, value []byte) {
+	if recordKind(key[0]) == kindInstance {
+		r.instances[key] = value
+	}
 	r.overlay.Set(key, value)
 	r.groups[len(r.groups)-1].updates[getRecordPart(&key)].Set(key, value)
 }
