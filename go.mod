@@ -3,11 +3,11 @@ module github.com/lomafreight/septet
 go 1.26.8
 
 require (
+	filippo.io/bigmod v0.1.0
 	filippo.io/edwards25519 v1.2.0
 	filippo.io/torchwood v0.6.1
 	github.com/cloudflare/circl v1.7.0
 	github.com/go-jose/go-jose/v4 v4.1.9
-	github.com/google/renameio/v2 v2.0.2
 	github.com/hdevalence/ed25519consensus v0.2.0
 	github.com/klauspost/compress v1.20.5
 	github.com/miekg/dns v1.1.73

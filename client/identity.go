@@ -30,6 +30,11 @@ type IdentityConfig struct {
 	Labels schema.Labels
 	// Lifetime is that of IssueRequest. A Stored credential with a longer one is renewed at once.
 	Lifetime time.Duration
+	// Issuer and ExtraNames are those of IssueRequest.
+	Issuer     schema.IssuerKind
+	ExtraNames []string
+	// TrustsRSA makes the TLS configurations accept the certificates of RSA roots too, as they do with schema.IssuerRSA.
+	TrustsRSA bool
 	// GenerateKey returns the key for each certificate. The default is a new P-256 key.
 	GenerateKey func() (crypto.Signer, error)
 	// Stored is a verified credential from an earlier run. It is used until its renewal is due,

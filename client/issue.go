@@ -26,6 +26,10 @@ type IssueRequest struct {
 	// Lifetime, unless 0, is NotAfter minus NotBefore, in whole seconds and at least 10. The certificate gets the
 	// cluster's or the grant's lifetime if that is shorter. It needs state version 4.
 	Lifetime time.Duration
+	// Issuer is schema.IssuerFROST, which is the default, or schema.IssuerRSA. The grant must allow it.
+	Issuer schema.IssuerKind
+	// ExtraNames holds IP addresses, and DNS names outside the cluster's domain. The grant and the root must allow each.
+	ExtraNames []string
 }
 
 // A Certificate is an issued certificate with the proof that it is in the log.
@@ -33,6 +37,7 @@ type IssueRequest struct {
 // Its fields are:
 //
 //	Leaf, Root *x509.Certificate
+//	Intermediates []*x509.Certificate // those of an RSA root under another CA; ListChain returns Leaf and these
 //	Receipt    *schema.Receipt
 //	Bundle     *verify.Bundle // the roots that the holder must trust to accept its peers until Leaf expires
 type Certificate = renewal.Certificate

@@ -45,6 +45,7 @@ var sampleOperations = []Operation{
 	&MarkHostUp{}, &MarkSenderUp{}, &MarkHostsDown{}, &RecordLoss{}, &RestoreSharing{}, &RevokeHostAndTokens{}, &ReportLostLifetime{}, &ReportLostMemberID{},
 	&ReportLostRetirement{},
 	&OpenIncarnation{}, &MarkIncarnationsDown{},
+	&AddRSARoot{}, &CertifyRSARoot{}, &ActivateRSARoot{}, &RetireRSARoot{}, &AcknowledgeRSAShare{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.
@@ -52,6 +53,7 @@ var optionalFields = []string{
 	"EndpointOptions.Sender", "Issue.Incarnation", "Register.Incarnation", "Deregister.Incarnation", "Release.Incarnation",
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
 	"Deregister.KeepsInstance", "EndpointOptions.Labels", "Issue.Lifetime", "Grant.MaxLifetime", "ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
+	"Issue.UsesRSA", "Issue.ExtraNames", "Grant.Issuers", "Grant.DNSSuffixes", "Grant.CertifiesAddresses", "CertificateTerms.RSAIssuer", "RootEntry.Permitted",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
@@ -122,6 +124,9 @@ func makeSamples() (samples []namedMessage) {
 	samples = append(samples, namedMessage{"Deregister that keeps the instance", &Request{Operation: &Deregister{Incarnation: 3, KeepsInstance: true}}})
 	samples = append(samples, namedMessage{"Issue with a lifetime", &Request{Operation: &Issue{Name: InstanceName{"web.prod", "a"}, Incarnation: 1, Lifetime: time.Hour}}},
 		namedMessage{"SetGroup with a lifetime", &Request{Operation: &SetGroup{Grant: Grant{Services: []string{"*.prod"}, MaxLifetime: time.Hour}}}})
+	samples = append(samples, namedMessage{"Issue for the RSA issuer", &Request{Operation: &Issue{AcceptsTerms: true, UsesRSA: true, ExtraNames: []string{"10.0.0.1"}}}},
+		namedMessage{"SetGroup with issuers", &Request{Operation: &SetGroup{Grant: Grant{Services: []string{"a"}, Issuers: []string{"rsa"}, DNSSuffixes: []string{"b.test"}, CertifiesAddresses: true}}}},
+		namedMessage{"*schema.RSAIssuer", makeFilled(&RSAIssuer{})}, namedMessage{"*schema.Bundle", makeFilled(&Bundle{})})
 	labels := Labels{Tags: []string{"b", "a"}, Metadata: map[string]string{"y": "", "x": "1"}}
 	samples = append(samples, namedMessage{"Register with labels", &Request{Operation: &Register{Options: &EndpointOptions{Labels: labels}}}})
 	withSender := makeFilled(&Register{})

@@ -162,13 +162,18 @@ type RootEntry struct {
 	CAKey PublicKey
 	Issuance
 	Root RootID
+	// Permitted is empty for root 0.
+	Permitted PermittedNames
 }
 
 // Wire implements the canonical encoding.
 func (e *RootEntry) Wire(c *Codec) {
 	e.CAKey.Wire(c)
 	e.Issuance.Wire(c)
-	wire.Extension(c, &e.Root, wire.Uint32)
+	wire.Extension(c, &e.Root, func(c *Codec, id *RootID) {
+		id.Wire(c)
+		wire.Extension(c, &e.Permitted, func(c *Codec, permitted *PermittedNames) { permitted.Wire(c) })
+	})
 }
 
 // A RevocationListEntry logs a CRL of the certificates that are revoked in the state at this

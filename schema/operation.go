@@ -39,6 +39,8 @@ var operations = wire.NewUnion(map[uint8]Operation{
 	54: &RestoreSharing{}, 55: &ReportLostLifetime{}, 56: &MarkHostsDown{}, 57: &ReportLostMemberID{}, 58: &ReportLostRetirement{},
 
 	64: &MarkIncarnationsDown{},
+
+	80: &AddRSARoot{}, 81: &CertifyRSARoot{}, 82: &ActivateRSARoot{}, 83: &RetireRSARoot{}, 84: &AcknowledgeRSAShare{},
 })
 
 // ListOperationNames returns the names of the types of Operation, in ascending order.

@@ -1,6 +1,10 @@
 package schema
 
-import "time"
+import (
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+)
 
 // MaxPublicKeyInfoLength bounds a leaf key's DER SubjectPublicKeyInfo. It admits RSA-8192.
 const MaxPublicKeyInfoLength = 1100
@@ -23,6 +27,10 @@ type Issue struct {
 	Incarnation IncarnationID `json:",omitempty"`
 	// Lifetime, unless 0, is NotAfter minus NotBefore, if the cluster and the grant allow that much. It needs state version 4.
 	Lifetime time.Duration `json:",omitempty"`
+	// UsesRSA has the active RSA root sign the certificate. It needs AcceptsTerms and state version 4.
+	UsesRSA bool `json:",omitempty"`
+	// ExtraNames holds IP addresses and DNS names outside the domain, for the certificate only. They need state version 4.
+	ExtraNames []string `json:",omitempty"`
 }
 
 // Wire implements the canonical encoding.
@@ -30,6 +38,8 @@ func (o *Issue) Wire(c *Codec) {
 	c.Marker(&o.AcceptsTerms, "\xff") // no service name has that length
 	codeOptionalIncarnation(c, &o.Incarnation)
 	codeUnlessZero(c, &o.Lifetime, "\xfd", WireDuration)
+	c.Marker(&o.UsesRSA, "\xfc")
+	wire.MarkedList(c, &o.ExtraNames, "\xfb", func() { wire.Strings(c, &o.ExtraNames, MaxExtraNames, MaxDNSNameLength) })
 	codeNameAndOptions(c, &o.Name, &o.Options)
 	c.String(&o.Address, MaxAddressLength)
 	c.Bytes(&o.PublicKeyInfo, MaxPublicKeyInfoLength)

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -41,11 +42,34 @@ type Grant struct {
 	Subject Subject `json:"subject,omitzero"`
 	// MaxLifetime, unless 0, caps the lifetime of certificates. It needs state version 4.
 	MaxLifetime time.Duration `json:"max_lifetime_ns,omitempty"`
+	// Issuers holds the kinds that may sign. Without any that is IssuerFROST. It needs state version 4, as the next two do.
+	Issuers []string `json:"issuers,omitempty"`
+	// Certificates may name anything under DNSSuffixes, and with CertifiesAddresses any address in Networks. Only the admins extend either.
+	DNSSuffixes        []string `json:"dns_suffixes,omitempty"`
+	CertifiesAddresses bool     `json:"certify_addresses,omitempty"`
+}
+
+// AllowsIssuer reports whether the grant's hosts may get certificates from kind.
+func (g *Grant) AllowsIssuer(kind IssuerKind) bool {
+	return len(g.Issuers) == 0 && kind == IssuerFROST || slices.Contains(g.Issuers, string(kind))
+}
+
+// ListExtraSubtrees returns the DNS suffixes and the networks in which certificates may have extra names.
+func (g *Grant) ListExtraSubtrees() []string {
+	if g.CertifiesAddresses {
+		return slices.Concat(g.DNSSuffixes, g.Networks)
+	}
+	return g.DNSSuffixes
+}
+
+// ChoosesCertificates reports whether the grant sets Issuers, DNSSuffixes or CertifiesAddresses.
+func (g *Grant) ChoosesCertificates() bool {
+	return len(g.Issuers) > 0 || len(g.DNSSuffixes) > 0 || g.CertifiesAddresses
 }
 
 // IsExtended reports whether the grant sets a field that state version 1 lacks.
 func (g *Grant) IsExtended() bool {
-	return g.Subject != Subject{} || g.MaxAbsence != 0 || g.MaxLifetime != 0
+	return g.Subject != Subject{} || g.MaxAbsence != 0 || g.MaxLifetime != 0 || g.ChoosesCertificates()
 }
 
 func (g *Grant) needsExtendedForm() bool { return g.IsExtended() || len(g.Services) == 0 }
@@ -68,6 +92,9 @@ func (g *Grant) Wire(c *Codec) {
 	wire.Uint32(c, &g.OperationsPerMinute)
 	if hasExtendedForm {
 		codeUnlessZero(c, &g.MaxLifetime, "\xff", WireDuration) // no duration is negative
+		wire.MarkedList(c, &g.Issuers, "\xfe", func() { wire.Strings(c, &g.Issuers, MaxGrantRules, MaxLabelLength) })
+		wire.MarkedList(c, &g.DNSSuffixes, "\xfd", func() { wire.Strings(c, &g.DNSSuffixes, MaxPermittedNames, MaxDNSNameLength) })
+		c.Marker(&g.CertifiesAddresses, "\xfc")
 		WireDuration(c, &g.MaxAbsence)
 		g.Subject.Wire(c)
 		if !g.needsExtendedForm() {

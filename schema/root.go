@@ -82,10 +82,13 @@ type Bundle struct {
 	// Roots is sorted by ID.
 	Roots      []Root
 	ExtraRoots []ExtraRoot
+	// RSARoots is sorted by ID.
+	RSARoots []RSARoot
 }
 
 // Wire implements the canonical encoding.
 func (b *Bundle) Wire(c *Codec) {
+	wire.MarkedList(c, &b.RSARoots, "\xff", func() { wire.List(c, &b.RSARoots, MaxRSARoots) }) // no version is negative
 	wire.Int64(c, &b.Version)
 	wire.List(c, &b.Roots, MaxRoots)
 	wire.List(c, &b.ExtraRoots, MaxExtraRoots)
@@ -144,6 +147,8 @@ type CertificateTerms struct {
 	Subject       Subject `json:"subject,omitzero"`
 	// DistributionPoint, unless empty, is the URL of the directory that has the CRL as <root ID>.crl.
 	DistributionPoint string `json:"distribution_point,omitempty"`
+	// RSAIssuer, unless zero, signs in place of Issuer, which is then zero.
+	RSAIssuer RSAIssuer `json:"rsa_issuer,omitzero"`
 }
 
 // Wire implements the canonical encoding.
@@ -152,4 +157,5 @@ func (t *CertificateTerms) Wire(c *Codec) {
 	wire.Int64(c, &t.BundleVersion)
 	t.Subject.Wire(c)
 	c.String(&t.DistributionPoint, MaxURLLength)
+	wire.Extension(c, &t.RSAIssuer, func(c *Codec, issuer *RSAIssuer) { issuer.Wire(c) })
 }

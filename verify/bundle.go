@@ -19,6 +19,9 @@ type Bundle struct {
 	// Roots holds the cluster's own roots, the latest retired ones included, in ascending order of IDs.
 	Roots      []Root
 	ExtraRoots []ExtraRoot
+	// RSARoots omits the retired ones. ListCertificates includes them only with TrustsRSA, which WithRSA sets.
+	RSARoots  []Root
+	TrustsRSA bool
 	// Encoded and Receipt are the arguments of VerifyBundle, or nil.
 	Encoded []byte
 	Receipt *schema.Receipt
@@ -26,11 +29,14 @@ type Bundle struct {
 	listHashes []schema.Hash
 }
 
-// A Root is a parsed schema.Root.
+// A Root is a parsed schema.Root or schema.RSARoot.
 type Root struct {
 	*x509.Certificate
 	ID     schema.RootID
 	Status schema.RootStatus
+	// RSAID, unless 0, takes the place of ID. Parents then has the certificates of the CAs above the root, the nearest first.
+	RSAID   schema.RSARootID
+	Parents []*x509.Certificate
 }
 
 // An ExtraRoot is a parsed schema.ExtraRoot. Its RevocationList may be nil.
@@ -50,7 +56,7 @@ func (c *Chain) InitialBundle() *Bundle {
 }
 
 // VerifyBundle checks that receipt proves the entry that logs the encoded schema.Bundle. The result
-// omits the extra roots that ParseExtraRoot rejects, since the log does not check them.
+// omits the extra roots that ParseExtraRoot rejects, and malformed RSA roots, since the log does not check them.
 func (c *Chain) VerifyBundle(encoded []byte, receipt *schema.Receipt) (*Bundle, error) {
 	entry, err := verifyEntryOfType[*schema.BundleEntry](c, receipt)
 	if err != nil {
@@ -70,7 +76,12 @@ func (c *Chain) VerifyBundle(encoded []byte, receipt *schema.Receipt) (*Bundle, 
 		if err != nil {
 			return nil, invalid.Errorf("parse root %d: %w", root.ID, err)
 		}
-		bundle.Roots = append(bundle.Roots, Root{certificate, root.ID, root.Status})
+		bundle.Roots = append(bundle.Roots, Root{Certificate: certificate, ID: root.ID, Status: root.Status})
+	}
+	for i := range decoded.RSARoots {
+		if root, err := parseRSARoot(&decoded.RSARoots[i]); err == nil {
+			bundle.RSARoots = append(bundle.RSARoots, root)
+		}
 	}
 	for i := range decoded.ExtraRoots {
 		if root, err := ParseExtraRoot(&decoded.ExtraRoots[i]); err == nil {
@@ -108,13 +119,18 @@ func (b *Bundle) ListTrustedRoots() []Root {
 	return slices.DeleteFunc(slices.Clone(b.Roots), func(root Root) bool { return root.Status == schema.RootRetired })
 }
 
-// ListCertificates returns what a workload trusts: the trusted roots, then the extra roots.
+// ListCertificates returns what a workload trusts: the trusted roots, the extra roots, and with TrustsRSA the anchors of the RSA roots.
 func (b *Bundle) ListCertificates() (certificates []*x509.Certificate) {
 	for _, root := range b.ListTrustedRoots() {
 		certificates = append(certificates, root.Certificate)
 	}
 	for _, root := range b.ExtraRoots {
 		certificates = append(certificates, root.Certificate)
+	}
+	for _, root := range b.RSARoots {
+		if b.TrustsRSA && !slices.ContainsFunc(certificates, root.GetAnchor().Equal) {
+			certificates = append(certificates, root.GetAnchor())
+		}
 	}
 	return certificates
 }
@@ -123,7 +139,7 @@ func (b *Bundle) ListCertificates() (certificates []*x509.Certificate) {
 func (b *Bundle) FindIssuer(leaf *x509.Certificate) *Root {
 	index := slices.IndexFunc(b.Roots, func(root Root) bool { return bytes.Equal(root.RawSubject, leaf.RawIssuer) })
 	if index < 0 {
-		return nil
+		return b.findRSAIssuer(leaf)
 	}
 	return &b.Roots[index]
 }

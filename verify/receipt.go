@@ -9,6 +9,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/invalid"
+	"github.com/lomafreight/septet/internal/crypto/thresholdrsa"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -58,7 +59,12 @@ func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected 
 	if issue, ok := entry.Request.Operation.(*schema.Issue); ok && !bytes.Equal(issue.PublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
 		return nil, invalid.Errorf("certificate has another public key than the request in entry %d", receipt.Index)
 	}
-	if err := c.checkIssuance(&entry.Issuance, entry.Terms.Issuer, certificate.RawTBSCertificate, certificate.Signature); err != nil {
+	if issuer := &entry.Terms.RSAIssuer; issuer.Root == 0 {
+		err = c.checkIssuance(&entry.Issuance, entry.Terms.Issuer, certificate.RawTBSCertificate, certificate.Signature)
+	} else if sha256.Sum256(certificate.RawTBSCertificate) != entry.TBSHash || !thresholdrsa.Verify([]byte(issuer.Modulus), entry.TBSHash, certificate.Signature) {
+		err = invalid.Errorf("it is not the logged content with the signature of RSA root %d", issuer.Root)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("certificate of entry %d: %w", receipt.Index, err)
 	}
 	return certificate, nil

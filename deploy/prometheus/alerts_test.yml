@@ -137,6 +137,26 @@ tests:
         exp_samples:
           - {labels: '{alertname="SeptetCertificatesOverdue"}', value: 1}
 
+  - name: three replicas, and not two, report an RSA root without a margin that expires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="septet-replica", instance="r1"}', values: 1x30}
+      - {series: 'septet_replica_rsa_margin{job="septet-replica", instance="r1"}', values: 0x30}
+      - {series: 'septet_replica_rsa_expiry_timestamp_seconds{job="septet-replica", instance="r1"}', values: 86400x30}
+      - {series: 'septet_replica_rsa_margin{job="septet-replica", instance="r2"}', values: 0x30}
+      - {series: 'septet_replica_rsa_expiry_timestamp_seconds{job="septet-replica", instance="r2"}', values: 86400x30}
+      - {series: 'septet_replica_rsa_margin{job="septet-replica", instance="r3"}', values: 0x30}
+      - {series: 'septet_replica_rsa_expiry_timestamp_seconds{job="septet-replica", instance="r3"}', values: 0x9 86400x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname=~"SeptetRSA.*", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertname=~"SeptetRSA.*", alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="SeptetRSANoMargin"}', value: 1}
+          - {labels: '{alertname="SeptetRSARootExpiring"}', value: 1}
+
   - name: two liars report slow requests
     interval: 1m
     input_series:

@@ -14,6 +14,8 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/httpserver"
 	"github.com/lomafreight/septet/internal/base/workqueue"
+	"github.com/lomafreight/septet/internal/host/blocking"
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -66,7 +68,7 @@ func (a *agent) serveACME(ctx context.Context) error {
 		return nil
 	}
 	handler := acme.NewServer(ctx, acme.Config{
-		Genesis: a.client.Chain().Genesis(), Issue: a.client.Issue, ListAliases: a.listAliases, Logger: a.logger,
+		Genesis: a.client.Chain().Genesis(), Issue: a.issueForACME, ListAliases: a.listAliases, Logger: a.logger,
 		OpenAccountDirectory: func() (disk.FS, error) { return disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme")) },
 	})
 	a.acmeBindings.server.Store(handler)
@@ -127,4 +129,12 @@ func (a *agent) listAliases(name schema.InstanceName) []string {
 		return i.service.Aliases
 	}
 	return nil
+}
+
+// issueForACME uses the issuer of the instance's settings.
+func (a *agent) issueForACME(ctx context.Context, request blocking.IssueRequest) (*renewal.Certificate, error) {
+	if i := a.instances.getInstance(request.Name); i != nil {
+		request.Issuer = i.service.Issuer
+	}
+	return a.client.Issue(ctx, request)
 }

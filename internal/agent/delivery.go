@@ -134,7 +134,7 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 		}
 	}
 	list, timeout := current.revocationList, revocationListTimeout
-	isListUsable := list != nil && list.Receipt != nil && !now.After(list.NextUpdate)
+	isListUsable := list != nil && list.Receipt != nil && !now.After(list.NextUpdate) && (current.bundle == nil || !revocation.LacksRSAList(list))
 	if isListUsable && current.certificate != d.writtenCertificate && isListSuperseded(list, current.certificate) {
 		isListUsable, timeout = false, max(timeout, min(supersededListTimeout, d.writtenCertificate.notAfter.Sub(now)/2))
 	}

@@ -136,12 +136,17 @@ func (i *instance) start(ctx context.Context, predecessor *instance) {
 		Ports:             service.ListPorts(),
 		Aliases:           service.Aliases,
 		Lifetime:          service.Lifetime.Duration,
+		Issuer:            service.Issuer,
+		ExtraNames:        service.ExtraNames,
 		Labels:            service.GetLabels(),
 		OnIssue:           i.acceptCredential,
 		DiscardCredential: i.source != claimSource && !i.isACMEServer() && !usesTLS(service.Health),
 	}
 	if service.Health == nil {
 		settings.Address = service.Address
+	}
+	if service.TrustsRSA() {
+		i.agent.client.FollowRSALists()
 	}
 	settings.Stored = i.restoreCredential(ctx, predecessor)
 	i.identity, i.startErr = i.agent.client.NewIdentity(settings)
@@ -274,6 +279,9 @@ func (i *instance) completeSnapshot(storedBundle *verify.Bundle) snapshot {
 		current.revocationList.Bundle, current.bundle = storedBundle, storedBundle
 	default:
 		current.bundle = list.Bundle
+	}
+	if i.service.TrustsRSA() {
+		current.revocationList, current.bundle = revocation.WithRSA(current.revocationList), current.bundle.WithRSA()
 	}
 	return current
 }

@@ -36,29 +36,37 @@ type revocationFiles struct {
 	// restored holds the SHA-256 of each file whose list the client has been given.
 	restored map[[sha256.Size]byte]bool
 	// decodedLists are those of the last file that was decoded, whose SHA-256 is decodedDigest.
-	decodedLists  []*x509.RevocationList
-	decodedDigest [sha256.Size]byte
-	// The PEM of encodedList starts at encodedStart. It is longer than the list, so it is kept only while a writer uses it.
-	encodedList   *revocation.List
-	encodedStart  weak.Pointer[byte]
-	encodedLength int
+	decodedLists            []*x509.RevocationList
+	decodedDigest           [sha256.Size]byte
+	encoded, encodedWithRSA encodedList
+}
+
+// An encodedList holds the PEM of list. That is longer than the list, so it is kept only while a writer uses it.
+type encodedList struct {
+	list   *revocation.List
+	start  weak.Pointer[byte]
+	length int
 }
 
 // encodeList returns the content of the file for list. It is shared and must not be modified.
 func (f *revocationFiles) encodeList(list *revocation.List) []byte {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	start := f.encodedStart.Value()
-	if start == nil || !isSameList(list, f.encodedList) {
+	cached := &f.encoded
+	if list.Bundle.TrustsRSA {
+		cached = &f.encodedWithRSA
+	}
+	start := cached.start.Value()
+	if start == nil || !isSameList(list, cached.list) {
 		encoded := credentials.EncodeRevocationLists(list.ListAll())
 		start = &encoded[0]
-		f.encodedStart, f.encodedLength = weak.Make(start), len(encoded)
+		cached.start, cached.length = weak.Make(start), len(encoded)
 	}
-	f.encodedList = list
+	cached.list = list
 	if list.Receipt != nil {
 		f.decodedLists, f.decodedDigest = nil, [sha256.Size]byte{}
 	}
-	return unsafe.Slice(start, f.encodedLength)
+	return unsafe.Slice(start, cached.length)
 }
 
 // restoreList gives cluster the CRLs in root, and returns them.
@@ -160,7 +168,7 @@ func (a *agent) getRevocationListStatus() (status RevocationListStatus, err erro
 	if list == nil {
 		return status, errors.New("no replica has supplied a CRL")
 	}
-	for _, part := range list.ListAll() {
+	for _, part := range revocation.WithRSA(list).ListAll() {
 		if err == nil && !part.NextUpdate.IsZero() && time.Now().After(part.NextUpdate) {
 			err = fmt.Errorf("the CRL expired at %s; its issuer is %q", part.NextUpdate.Format(time.RFC3339), part.Issuer)
 		}

@@ -97,6 +97,10 @@ func mergeStoredRoots(held *verify.Bundle, version int64, roots []*x509.Certific
 			stored.Roots = append(stored.Roots, held.ListTrustedRoots()[index])
 			continue
 		}
+		rsaRoots := slices.DeleteFunc(slices.Clone(held.RSARoots), func(root verify.Root) bool { return !root.GetAnchor().Equal(certificate) })
+		if stored.RSARoots = append(stored.RSARoots, rsaRoots...); len(rsaRoots) > 0 && !slices.ContainsFunc(held.ListCertificates(), certificate.Equal) {
+			continue
+		}
 		root := verify.ExtraRoot{Certificate: certificate}
 		if index = slices.IndexFunc(held.ExtraRoots, func(root verify.ExtraRoot) bool { return root.Equal(certificate) }); index >= 0 {
 			root = held.ExtraRoots[index]

@@ -176,5 +176,6 @@ func (i *instance) loadStoredCredential(directory string) *renewal.Credential {
 	if root == nil || !root.Equal(credential.Root) {
 		return nil
 	}
+	credential.Intermediates = root.ListIntermediates()
 	return credential
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/base/quorum"
+	"github.com/lomafreight/septet/internal/cli/doctor"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
 )
@@ -109,7 +110,7 @@ func getMajoritySetting[T any](ctx context.Context, s *session, kind string, get
 	if err != nil {
 		return value, err
 	}
-	value, found := findMajority(statuses, getField)
+	value, found := doctor.FindMajority(statuses, getField)
 	if !found {
 		return value, &exitError{exitUnavailable, fmt.Errorf("no majority of the %d members reports the same %s; see `septet status`", len(statuses), kind)}
 	}
@@ -123,20 +124,4 @@ func getMajoritySetting[T any](ctx context.Context, s *session, kind string, get
 	slices.Sort(sizes)
 	s.readLogSize = max(1, sizes[len(sizes)-1-quorum.MaxFaulty(len(statuses))])
 	return value, nil
-}
-
-// findMajority returns the value that more than half of all members report. At least one of those is honest.
-func findMajority[T any](statuses []client.MemberStatus, getField func(*client.Status) T) (value T, found bool) {
-	for _, candidate := range statuses {
-		count := 0
-		for _, other := range statuses {
-			if candidate.Status != nil && other.Status != nil && reflect.DeepEqual(getField(candidate.Status), getField(other.Status)) {
-				count++
-			}
-		}
-		if 2*count > len(statuses) {
-			return getField(candidate.Status), true
-		}
-	}
-	return value, false
 }

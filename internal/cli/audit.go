@@ -14,7 +14,6 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/log/audit"
 	"github.com/lomafreight/septet/internal/log/logclient"
-	"github.com/lomafreight/septet/internal/state"
 )
 
 // The exit codes that only an audit has.
@@ -110,7 +109,7 @@ func checkAuditSettings(settings *audit.Config, interval time.Duration) error {
 	for i, pattern := range settings.WatchedServices {
 		settings.WatchedServices[i] = config.NormalizeName(pattern)
 	}
-	return state.ValidatePatterns(settings.WatchedServices)
+	return audit.ValidatePatterns(settings.WatchedServices)
 }
 
 func auditOnce(command *cobra.Command, auditor *audit.Auditor) error {

@@ -30,6 +30,7 @@ func newCertCommand() *cobra.Command {
 func newCertIssueCommand() *cobra.Command {
 	var instance, outputDirectory, csrPath, keyType, address string
 	var lifetime time.Duration
+	var choices certificateFlags
 	command := newSessionCommand(&cobra.Command{
 		Use:   "issue SERVICE --instance ID --out DIR",
 		Short: "Issue one certificate, with its receipt",
@@ -48,6 +49,9 @@ func newCertIssueCommand() *cobra.Command {
 		request.Name, err = parseInstanceName(arguments[0], instance)
 		if err != nil {
 			return err
+		}
+		if request.Issuer, request.ExtraNames, err = choices.normalize(); err != nil {
+			return invalidInput(err)
 		}
 		if address != "" {
 			request.Address, err = config.NormalizeServiceAddress(address)
@@ -77,7 +81,9 @@ func newCertIssueCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		credential.Certificate = *certificate
+		if credential.Certificate = *certificate; choices.trustsRSA {
+			credential.Bundle = credential.Bundle.WithRSA()
+		}
 		if err := writeCredential(s.command, outputDirectory, &credential, s.Chain()); err != nil {
 			return err
 		}
@@ -91,9 +97,37 @@ func newCertIssueCommand() *cobra.Command {
 	flags.StringVar(&keyType, "key-type", config.KeyTypes[0], "`type` of key to generate: "+strings.Join(config.KeyTypes, ", "))
 	flags.StringVar(&address, "address", "", "also register this `IP:PORT` for the instance")
 	addDurationFlag(command, &lifetime, "lifetime", 0, "lifetime to request, if shorter than the cluster's and the grant's")
+	choices.addFlags(command)
 	requireFlags(command, "out")
 	command.MarkFlagsMutuallyExclusive("csr", "key-type")
 	return command
+}
+
+// certificateFlags choose the issuer, the extra names and the trusted roots.
+type certificateFlags struct {
+	issuer     string
+	extraNames []string
+	trustsRSA  bool
+}
+
+func (f *certificateFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringSliceVar(&f.extraNames, "extra-name", nil, "IP address, or DNS `name` outside the cluster's domain, for the certificate (repeatable)")
+	addIssuerFlags(command, &f.issuer, &f.trustsRSA)
+}
+
+func addIssuerFlags(command *cobra.Command, issuer *string, trustsRSA *bool) {
+	command.Flags().StringVar(issuer, "issuer", "", "`issuer` of the certificate: frost, which is the default, or rsa")
+	addTrustRSAFlag(command, trustsRSA)
+}
+
+func addTrustRSAFlag(command *cobra.Command, trustsRSA *bool) {
+	command.Flags().BoolVar(trustsRSA, "trust-rsa", false, "include the RSA roots")
+}
+
+func (f *certificateFlags) normalize() (schema.IssuerKind, []string, error) {
+	issuer, issuerErr := config.NormalizeIssuer(f.issuer)
+	names, namesErr := config.NormalizeExtraNames(f.extraNames)
+	return issuer, names, errors.Join(issuerErr, namesErr)
 }
 
 // loadCSR reads a request for a key of a type that the cluster certifies.

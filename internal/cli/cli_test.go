@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/cli/doctor"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -126,7 +127,7 @@ func TestLeaderNeedsAMajorityOfAllMembers(t *testing.T) {
 				statuses = append(statuses, client.MemberStatus{Status: &client.Status{Leader: leader}})
 			}
 		}
-		if leader, _ := findMajority(statuses, func(status *client.Status) string { return status.Leader }); leader != expected {
+		if leader, _ := doctor.FindMajority(statuses, func(status *client.Status) string { return status.Leader }); leader != expected {
 			t.Errorf("reports %q gave leader %q, expected %q", leaders, leader, expected)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func newCRLCommand() *cobra.Command {
-	var allowStale bool
+	var allowStale, trustsRSA bool
 	command := newSessionCommand(&cobra.Command{
 		Use:     "crl",
 		Short:   "Print the latest certificate revocation list",
@@ -23,6 +23,9 @@ func newCRLCommand() *cobra.Command {
 			getList = s.GetStaleRevocationList
 		}
 		list, err := getList(ctx)
+		if err == nil && trustsRSA {
+			list, err = s.CompleteRSALists(ctx, list)
+		}
 		if err != nil {
 			return err
 		}
@@ -39,5 +42,6 @@ func newCRLCommand() *cobra.Command {
 		return s.printResult(result, result.PEM)
 	})
 	command.Flags().BoolVar(&allowStale, "allow-stale", false, "take one replica's signed list, which needs no quorum and can be arbitrarily old")
+	addTrustRSAFlag(command, &trustsRSA)
 	return command
 }

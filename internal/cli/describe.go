@@ -22,6 +22,12 @@ func describeOperation(operation schema.Operation) (string, bool) {
 		if o.Grant.MaxLifetime != 0 {
 			options += ", with certificates of at most " + o.Grant.MaxLifetime.String()
 		}
+		if len(o.Grant.Issuers) > 0 {
+			options += fmt.Sprintf(", with the issuers %q", o.Grant.Issuers)
+		}
+		if subtrees := o.Grant.ListExtraSubtrees(); len(subtrees) > 0 {
+			options += fmt.Sprintf(", with certificates for any name or address in %q", subtrees)
+		}
 		if subject := o.Grant.Subject; subject != (schema.Subject{}) {
 			options += fmt.Sprintf(", with O=%q and OU=%q in each certificate", subject.Organization, subject.OrganizationalUnit)
 		}

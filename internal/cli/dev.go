@@ -49,6 +49,7 @@ func newDevCommand() *cobra.Command {
 		options.SiteSizes, err = parseSiteSizes(text)
 		return err
 	})
+	command.Flags().Bool("rsa-issuer", false, "also create an RSA root, for --issuer rsa")
 	command.Flags().IntVar(&options.RelayCount, "relays", 0, "`number` of relays, which are spread over the datacenters; more than 6 need Linux")
 	addDurationFlag(command, &options.CertificateLifetime, "cert-lifetime", defaultCertificateLifetime, "lifetime of certificates and endpoint leases, at least 10s")
 	return command
@@ -93,6 +94,11 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 		servers, cluster.Directory, cluster.BasePort, cluster.BasePort+devcluster.PortCount-1)
 	if err := cluster.Start(ctx); err != nil {
 		return err
+	}
+	if hasRSAIssuer, _ := command.Flags().GetBool("rsa-issuer"); hasRSAIssuer {
+		if err := cluster.CreateRSARoot(ctx, command.ErrOrStderr()); err != nil {
+			return err
+		}
 	}
 	if _, err := cluster.StartAgent(); err != nil {
 		return err

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/log/audit"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -81,7 +80,7 @@ func normalizeSearchQuery(query *audit.Query, arguments []string) error {
 	var serviceErr, instanceErr, hostErr error
 	if len(arguments) > 0 {
 		query.Service = config.NormalizeName(arguments[0])
-		serviceErr = state.ValidatePatterns([]string{query.Service})
+		serviceErr = audit.ValidatePatterns([]string{query.Service})
 	}
 	query.Instance, instanceErr = normalizeFilter("instance", query.Instance)
 	query.Host, hostErr = normalizeFilter("host", query.Host)

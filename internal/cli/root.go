@@ -83,7 +83,7 @@ func newRootCommand() *cobra.Command {
 	addCommandSection(root, "Hosts and grants:", newGroupCommand(), newTokenCommand(), newHostCommand(), newInstanceCommand(),
 		newOperatorCommand(), newApplyCommand())
 	addCommandSection(root, "Administer the cluster:", newKeyCommand(), newGenesisCommand(), newConfigCommand(), newMemberCommand(),
-		newRootsCommand(), newSharesCommand(), newAdminCommand(), newParametersCommand(), newRequestCommand(), newRecoverCommand())
+		newRootsCommand(), newRSACommand(), newSharesCommand(), newAdminCommand(), newParametersCommand(), newRequestCommand(), newRecoverCommand())
 	root.AddCommand(newVersionCommand())
 	RefuseLeadingZeros(root)
 	return root

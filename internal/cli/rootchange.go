@@ -36,7 +36,8 @@ func newRootRotateCommand() *cobra.Command {
 		Short: "Change to a root with a new threshold key, without an interruption",
 		Long: "Every member takes part in generating the key. The new root enters every bundle, and issues once every\n" +
 			"valid certificate was delivered with it. The old root retires after its last certificate. Each of\n" +
-			"those two steps takes one certificate lifetime; `septet root list` shows the progress.",
+			"those two steps takes one certificate lifetime; `septet root list` shows the progress. The new root permits\n" +
+			"the DNS suffixes and the addresses that grants let certificates name.",
 		Example: "  septet root rotate\n  septet root rotate --delay 14d --out rotate.pem",
 		Args:    cobra.NoArgs,
 	}, adminRole, func([]string) (schema.Operation, error) { return operation, state.ValidateRootOperation(operation) })
@@ -249,6 +250,6 @@ func describeRootOperation(operation schema.Operation) (string, bool) {
 	case *schema.SetDistributionPoint:
 		return fmt.Sprintf("set the CRL distribution point to %q", o.URL), true
 	default:
-		return "", false
+		return describeRSAOperation(operation)
 	}
 }

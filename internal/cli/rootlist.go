@@ -18,7 +18,7 @@ import (
 )
 
 func newCertRootCommand() *cobra.Command {
-	var allowStale bool
+	var allowStale, trustsRSA bool
 	command := newSessionCommand(&cobra.Command{
 		Use:     "root",
 		Short:   "Print the trusted root certificates",
@@ -31,6 +31,9 @@ func newCertRootCommand() *cobra.Command {
 			return err
 		}
 		certificates := list.Bundle.ListCertificates()
+		if trustsRSA {
+			certificates = list.Bundle.WithRSA().ListCertificates()
+		}
 		encoded := string(credentials.EncodeCertificate(certificates...))
 		return s.printResult(struct {
 			PEM      string    `json:"pem"`
@@ -38,6 +41,7 @@ func newCertRootCommand() *cobra.Command {
 		}{encoded, certificates[0].NotAfter}, encoded)
 	})
 	command.Flags().BoolVar(&allowStale, "allow-stale", false, "take one replica's proven roots, which needs no quorum and can be arbitrarily old")
+	addTrustRSAFlag(command, &trustsRSA)
 	return command
 }
 
@@ -130,6 +134,9 @@ func summarizeRoots(list *client.RevocationList) (summaries []rootSummary) {
 			rootList = nil
 		}
 		summaries = append(summaries, summarizeRoot(&root.ID, root.Subject.CommonName, root.Status.String(), root.Certificate, rootList))
+	}
+	for _, root := range list.Bundle.RSARoots {
+		summaries = append(summaries, summarizeRoot(nil, root.Subject.CommonName, root.Status.String(), root.Certificate, nil))
 	}
 	for _, root := range list.Bundle.ExtraRoots {
 		summaries = append(summaries, summarizeRoot(nil, root.Name, "extra", root.Certificate, root.RevocationList))

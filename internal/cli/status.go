@@ -38,6 +38,8 @@ type clusterStatus struct {
 	// Margin is the number of members that may be destroyed.
 	Margin   int             `json:"margin"`
 	Replicas []replicaStatus `json:"replicas"`
+	// RSARoots holds those that a majority reports.
+	RSARoots []schema.RSARootReport `json:"rsa_roots,omitempty"`
 
 	healthyCount int
 	// isUncertain is set if a quorum works and hears a quorum, and too few of them are heard by one.
@@ -164,7 +166,8 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 	status.hasRecentHead = head != nil && !slices.ContainsFunc(members, func(member client.MemberStatus) bool {
 		return member.Status != nil && member.Status.WallTime.Sub(head.Seal.Time.Time()).Abs() >= peers.SilenceTimeout
 	})
-	status.majorityLeader, _ = findMajority(members, func(status *client.Status) string { return status.Leader })
+	status.RSARoots, _ = doctor.AssessRSARoots(members)
+	status.majorityLeader, _ = doctor.FindMajority(members, func(status *client.Status) string { return status.Leader })
 	if status.HasQuorum {
 		status.Leader = status.majorityLeader
 	}
@@ -175,8 +178,11 @@ func summarizeStatus(chain *verify.Chain, head *schema.Head, members []client.Me
 func (s *clusterStatus) format(start, now time.Time) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s: leader %s, epoch %d, size %d\n", s.Domain, cmp.Or(sanitizeText(s.Leader), "none"), s.Epoch, s.Size)
-	fmt.Fprintf(&text, "%d of %d members are serving and the quorum is %d: %s\n\n", s.ServingCount, len(s.Replicas), s.Quorum, s.describeMargin())
-	text.WriteString("MEMBER\tDATACENTER\tADDRESS\tPHASE\tEPOCH\tVIEW\tSIZE\tPEERS\tCERTIFICATE\tVERSION\n")
+	fmt.Fprintf(&text, "%d of %d members are serving and the quorum is %d: %s\n", s.ServingCount, len(s.Replicas), s.Quorum, s.describeMargin())
+	for i := range s.RSARoots {
+		text.WriteString(sanitizeText(doctor.DescribeRSARoot(&s.RSARoots[i])) + "\n")
+	}
+	text.WriteString("\nMEMBER\tDATACENTER\tADDRESS\tPHASE\tEPOCH\tVIEW\tSIZE\tPEERS\tCERTIFICATE\tVERSION\n")
 	for _, replica := range s.Replicas {
 		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", replica.Name, replica.Datacenter, replica.Address, replica.formatColumns(now))
 	}

@@ -75,7 +75,7 @@ var nameTable = table[state.NameListing]{
 }
 
 var groupTable = table[state.GroupListing]{
-	noun: "groups", header: "GROUP\tSERVICES\tNETWORKS\tMAX INSTANCES\tOPERATIONS A MINUTE\tMAX ABSENCE\tO\tOU\tMAX LIFETIME", example: "septet group list --service billing-api",
+	noun: "groups", header: "GROUP\tSERVICES\tNETWORKS\tMAX INSTANCES\tOPERATIONS A MINUTE\tMAX ABSENCE\tO\tOU\tMAX LIFETIME\tISSUERS\tEXTRA NAMES", example: "septet group list --service billing-api",
 	readRows: func(reader *state.Reader) ([]state.GroupListing, error) { return reader.ListGroups() },
 	getName:  func(g *state.GroupListing) string { return g.Name },
 	formatRow: func(g *state.GroupListing) string {
@@ -86,7 +86,7 @@ var groupTable = table[state.GroupListing]{
 			return formatSeconds(limit)
 		}
 		return joinColumns(g.Name, strings.Join(g.Services, ","), strings.Join(g.Networks, ","), g.MaxInstances, g.OperationsPerMinute, formatLimit(g.MaxAbsence),
-			g.Subject.Organization, g.Subject.OrganizationalUnit, formatLimit(g.MaxLifetime))
+			g.Subject.Organization, g.Subject.OrganizationalUnit, formatLimit(g.MaxLifetime), strings.Join(g.Issuers, ","), strings.Join(g.ListExtraSubtrees(), ","))
 	},
 	filters: map[string]func(*state.GroupListing) []string{
 		"name":    func(g *state.GroupListing) []string { return []string{g.Name} },

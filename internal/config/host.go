@@ -98,6 +98,11 @@ type Service struct {
 	KeyType  string            `toml:"key_type,omitempty"`
 	// Lifetime, unless 0, is requested for each certificate.
 	Lifetime Duration `toml:"lifetime,omitempty"`
+	// Issuer and ExtraNames are those of client.IssueRequest.
+	Issuer     schema.IssuerKind `toml:"issuer,omitempty"`
+	ExtraNames []string          `toml:"extra_names,omitempty"`
+	// TrustRSA adds the RSA roots to the bundle and the CRLs of an instance of another issuer.
+	TrustRSA bool `toml:"trust_rsa,omitempty"`
 	// Files is nil if the instance's credentials are not written to disk.
 	Files *Files `toml:"files,omitempty"`
 	// Health is nil if the endpoint is registered unconditionally.
@@ -236,6 +241,11 @@ func (s *Service) validateFields(file *document, key string) {
 		file.recordError(key+".name", schema.ValidateService(s.Name))
 	}
 	file.recordError(key+".lifetime", schema.ValidateLifetime("lifetime", s.Lifetime.Duration))
+	var issuerErr, namesErr error
+	s.Issuer, issuerErr = NormalizeIssuer(string(s.Issuer))
+	s.ExtraNames, namesErr = NormalizeExtraNames(s.ExtraNames)
+	file.recordError(key+".issuer", issuerErr)
+	file.recordError(key+".extra_names", namesErr)
 	file.checkLabel(key+".instance", "instance ID", &s.Instance)
 	if s.Address != "" {
 		var err error

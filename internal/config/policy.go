@@ -34,6 +34,9 @@ type policyFile struct {
 		OperationsPerMinute *uint32  `toml:"operations_per_minute"`
 		MaxAbsence          Duration `toml:"max_absence"`
 		MaxLifetime         Duration `toml:"max_lifetime"`
+		Issuers             []string `toml:"issuers"`
+		DNSSuffixes         []string `toml:"dns_suffixes"`
+		CertifyAddresses    bool     `toml:"certify_addresses"`
 		Organization        string   `toml:"organization"`
 		OrganizationalUnit  string   `toml:"organizational_unit"`
 		Absent              bool     `toml:"absent"`
@@ -80,6 +83,9 @@ func LoadPolicy(path string) ([]schema.Operation, error) {
 			OperationsPerMinute: *cmp.Or(group.OperationsPerMinute, new(uint32(DefaultOperationsPerMinute))),
 			MaxAbsence:          group.MaxAbsence.Duration,
 			MaxLifetime:         group.MaxLifetime.Duration,
+			Issuers:             group.Issuers,
+			DNSSuffixes:         group.DNSSuffixes,
+			CertifiesAddresses:  group.CertifyAddresses,
 			Subject:             schema.Subject{Organization: group.Organization, OrganizationalUnit: group.OrganizationalUnit},
 		}
 		grant.Services, err = NormalizeServicePatterns(group.Services)

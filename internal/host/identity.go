@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"sync/atomic"
-	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/reconcile"
@@ -15,10 +14,9 @@ import (
 // An Identity keeps one instance's certificate renewed, and its endpoint registered while the process runs.
 type Identity struct {
 	*renewal.Identity
-	host     *Host
-	name     schema.InstanceName
-	options  schema.EndpointOptions
-	lifetime time.Duration
+	host    *Host
+	name    schema.InstanceName
+	options schema.EndpointOptions
 	// endpoint is the latest one that was set. Until isManaged is set, the endpoint is left alone.
 	endpoint            *reconcile.Endpoint
 	isManaged, isClosed bool
@@ -28,7 +26,7 @@ type Identity struct {
 // NewIdentity starts an Identity without an endpoint. It sets config.Issue. Options has the ports and the labels of its endpoints.
 func (h *Host) NewIdentity(config renewal.IdentityConfig, options schema.EndpointOptions) *Identity {
 	options.Aliases = config.Aliases
-	i := &Identity{host: h, name: config.Name, options: options, lifetime: config.Lifetime}
+	i := &Identity{host: h, name: config.Name, options: options}
 	config.Issue = i.issueCertificate
 	i.Identity = h.Renewals.Add(config)
 	h.Endpoints.Hold(i.name, i)
@@ -36,11 +34,7 @@ func (h *Host) NewIdentity(config renewal.IdentityConfig, options schema.Endpoin
 }
 
 func (i *Identity) issueCertificate(scope *sched.Scope, publicKeyInfo []byte, done func(*renewal.Certificate, error)) {
-	issue := &schema.Issue{Name: i.name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true, Lifetime: i.lifetime}
-	if len(i.options.Aliases) > 0 {
-		issue.Options = &schema.EndpointOptions{Aliases: i.options.Aliases}
-	}
-	i.host.RenewCertificate(scope, issue, done)
+	i.host.RenewCertificate(scope, i.BuildIssue(publicKeyInfo), done)
 }
 
 // RenewCertificate commits issue for an instance that the process holds, with its desired endpoint. It does not wait for the quota.

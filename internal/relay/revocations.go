@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"crypto/x509"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/publication"
@@ -19,6 +22,7 @@ const (
 	revocationCheckInterval = 50 * time.Millisecond
 	// A reply of more than maxPromptReplyLength bytes may wait for the link, so an Accepted precedes it.
 	maxPromptReplyLength = 16 << 10
+	maxRecentLists       = 4
 )
 
 // A revocationCache serves the CRL that the relay's own host holds. No call decides what that fetches, so the replicas
@@ -28,6 +32,8 @@ type revocationCache struct {
 	// served is the publication of list. Both are nil before the first.
 	served *publication.Signed
 	list   *revocation.List
+	// recentLists holds the last served lists that have an RSA root, whose signatures hosts ask for next.
+	recentLists []*revocation.List
 
 	waiters                       publication.Waiters
 	isPreparing, isCheckScheduled bool
@@ -49,6 +55,9 @@ func (r *revocationCache) preparePublication() {
 		served = publication.New(served, list.Receipt, revocation.ListOwnEncodings(list), list.Bundle.Encoded)
 	}, func() {
 		r.served, r.list, r.isPreparing = served, list, false
+		if len(list.Bundle.RSARoots) > 0 {
+			r.recentLists = append(slices.Delete(r.recentLists, 0, max(0, len(r.recentLists)+1-maxRecentLists)), list)
+		}
 		r.waiters.Answer(r.core.host.Now(), served, r.canAnswerWaiter)
 		r.preparePublication()
 	})
@@ -93,4 +102,22 @@ func (r *revocationCache) checkWaiters() {
 	if r.isCheckScheduled = len(r.waiters) > 0; r.isCheckScheduled {
 		host.Lifetime.After(revocationCheckInterval, r.checkWaiters)
 	}
+}
+
+// serveRSASignature needs the list, so that no replica can make the relay pass on a wrong signature.
+func (r *revocationCache) serveRSASignature(c *call, message *protocol.GetRSASignature) {
+	index := slices.IndexFunc(r.recentLists, func(list *revocation.List) bool {
+		return list.Number.Int64() == message.ListIndex && list.Bundle.FindRSARoot(message.Root) != nil
+	})
+	if index < 0 {
+		r.core.host.Revocations.Start()
+		c.Refuse(protocol.RefuseFor(revocationCheckInterval, schema.Unavailable, "relay has no revocation list with index %d and RSA root %d", message.ListIndex, message.Root))
+		return
+	}
+	list := r.recentLists[index]
+	r.core.reads.serveRead(c, func(scope *sched.Scope, done func(protocol.Message, error)) {
+		r.core.host.Revocations.FetchRSAList(scope, list, message.Root, env.Then(done, func(signed *x509.RevocationList) {
+			done(&protocol.RSASignature{Signature: slices.Clone(signed.Signature)}, nil)
+		}))
+	})
 }

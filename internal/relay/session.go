@@ -171,6 +171,8 @@ func (s *Session) dispatchCall(c *call) {
 	switch message := c.Message.(type) {
 	case *protocol.Sync:
 		s.serveEnrolled(c, func() { s.serveSync(c, message) })
+	case *protocol.GetRSASignature:
+		s.core.revocations.serveRSASignature(c, message)
 	case *protocol.GetRevocationList:
 		s.core.revocations.serveQuery(c, message.Query)
 	case *protocol.Heartbeat:

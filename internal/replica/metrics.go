@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
 )
 
 const metricPrefix = "septet_replica_"
@@ -50,6 +51,12 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 	gauge("learner", "Whether the replica follows without voting.", toFloat(r.Phase == protocol.PhaseLearner))
 	gauge("leader", "Whether the replica leads the current view.", toFloat(r.Leader == r.Name))
 	gauge("quorum_margin", "Healthy members beyond the quorum.", float64(r.Margin))
+	var activeRSARoot schema.RSARootReport
+	if index := slices.IndexFunc(r.RSARoots, func(root schema.RSARootReport) bool { return root.Status == schema.RootActive }); index >= 0 {
+		activeRSARoot = r.RSARoots[index]
+	}
+	gauge("rsa_margin", "Reachable holders of a share of the active RSA root, beyond those that must sign.", float64(activeRSARoot.Margin))
+	gauge("rsa_expiry_timestamp_seconds", "End of the chain of the active RSA root, or 0 without one.", float64(activeRSARoot.NotAfter)/1000)
 	gauge("epoch", "Latest epoch in the chain.", float64(r.Epoch))
 	gauge("sharing", "ID of the active sharing of the threshold keys.", float64(r.Sharing))
 	gauge("ceremony_waiting_members", "Members for which a key ceremony waits.", float64(len(r.CeremonyWaitingFor)))

@@ -49,7 +49,8 @@ func (t *transaction) planAdminRequest(request *VerifiedRequest) (effect, *schem
 			t.editCluster().RefreshSequence = request.Sequence
 			t.startCeremony()
 		}, checkSequence(request, t.cluster.RefreshSequence, "the", "share refresh")
-	case *schema.RotateRoot, *schema.ActivateRoot, *schema.RetireRoot, *schema.ReplaceRoot, *schema.SetExtraRoot, *schema.SetDistributionPoint:
+	case *schema.RotateRoot, *schema.ActivateRoot, *schema.RetireRoot, *schema.ReplaceRoot, *schema.SetExtraRoot, *schema.SetDistributionPoint,
+		*schema.AddRSARoot, *schema.CertifyRSARoot, *schema.ActivateRSARoot, *schema.RetireRSARoot:
 		return t.planRootRequest(request)
 	case *schema.RequireRotation:
 		return t.planRequireRotation(request, o)

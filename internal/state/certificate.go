@@ -13,6 +13,7 @@ import (
 type EncodedCertificate struct {
 	Entry, TBS []byte
 	Root       schema.RootID
+	RSARoot    schema.RSARootID
 	IsControl  bool
 }
 
@@ -70,7 +71,7 @@ func (t *transaction) encodeCertificates(certificates []pendingCertificate) {
 		outcome := certificates[i].outcome
 		entry = certificates[i].buildEntry(hashes[i])
 		outcome.EncodedCertificate = EncodedCertificate{
-			Entry: schema.MarshalEntry(&entry), TBS: tbs[i], Root: entry.Terms.Issuer.Root,
+			Entry: schema.MarshalEntry(&entry), TBS: tbs[i], Root: entry.Terms.Issuer.Root, RSARoot: entry.Terms.RSAIssuer.Root,
 			IsControl: entry.Request.Operation.Priority() == schema.PriorityControl,
 		}
 		t.entries[outcome.Index-t.base.logSize] = outcome.Entry

@@ -178,7 +178,10 @@ type LoggedRoot struct {
 
 // Wire implements the canonical encoding.
 func (r *LoggedRoot) Wire(c *wire.Codec) {
-	hasID := r.Entry.Root != 0
+	hasID, isPermitting := r.Entry.Root != 0, r.Entry.Permitted != ""
+	if c.Marker(&isPermitting, "\xfe"); isPermitting {
+		r.Entry.Permitted.Wire(c)
+	}
 	c.Marker(&hasID, "\xff")
 	wire.Int64(c, &r.Index)
 	r.Entry.CAKey.Wire(c)

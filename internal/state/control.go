@@ -22,6 +22,8 @@ type keyState struct {
 	Roots rootSet
 	// ExtraRootHashes identifies the certificates of the extra roots, which would not fit in a log entry.
 	ExtraRootHashes []schema.Hash
+	// RSARoots stands for Roots.RSAKeys and Roots.Bundle.RSARoots in the same way.
+	RSARoots []schema.RSARootID
 	// LostLifetime is 0 unless MergeLegacyControl has found a longer certificate lifetime than the log shows.
 	LostLifetime   time.Duration
 	Sharing        *dkg.Sharing
@@ -31,6 +33,7 @@ type keyState struct {
 
 func (k *keyState) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
+	wire.MarkedList(c, &k.RSARoots, "\xff", func() { wire.List(c, &k.RSARoots, schema.MaxRSARoots) })
 	wire.List(c, &k.ExtraRootHashes, schema.MaxExtraRoots)
 	schema.WireDuration(c, &k.LostLifetime)
 	wire.Optional(c, &k.Sharing)
@@ -57,7 +60,10 @@ func (v *View) buildKeyState() *keyState {
 	for _, root := range keys.Roots.Bundle.ExtraRoots {
 		keys.ExtraRootHashes = append(keys.ExtraRootHashes, sha256.Sum256(root.Certificate))
 	}
-	keys.Roots.Sequence, keys.Roots.Bundle = 0, schema.Bundle{Roots: keys.Roots.Bundle.Roots}
+	for _, key := range keys.Roots.RSAKeys {
+		keys.RSARoots = append(keys.RSARoots, key.Issuer.Root)
+	}
+	keys.Roots.Sequence, keys.Roots.RSAKeys, keys.Roots.Bundle = 0, nil, schema.Bundle{Roots: keys.Roots.Bundle.Roots}
 	if keys.Roots.Rotation != nil {
 		keys.Roots.Rotation = &rootRotation{Delay: keys.Roots.Rotation.Delay}
 	}
@@ -117,6 +123,10 @@ func (k *keyState) checkRanges() error {
 func (k *keyState) checkKeys(control *schema.ControlRecord) error {
 	roots := &k.Roots
 	switch {
+	case slices.ContainsFunc(roots.Permissions, func(permission rootPermission) bool {
+		return permission.Root == 0 || permission.Permitted.Validate() != nil
+	}):
+		return errors.New("the names that a root permits are invalid")
 	case !roots.isConsistent():
 		return errors.New("the roots, their statuses and the rotation do not match")
 	case control.Authority == nil && (roots.LastRootID != 0 || len(roots.Bundle.Roots) > 0), control.Authority != nil && k.Sharing == nil:

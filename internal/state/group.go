@@ -64,7 +64,7 @@ func (t *transaction) planSetGroup(request *VerifiedRequest, scope scope, o *sch
 	return func() { t.storeGroup(o.Group, next) }, cmp.Or(scope.checkPatterns(o.Grant.Services...), scope.checkPatterns(current.Services...),
 		checkSequence(request, current.Sequence, "group", o.Group), t.checkTakeover(o.Group, current, next), t.checkRelayGrant(next), t.checkAliasVersion(o.Grant.Services),
 		t.checkGrantVersion(&o.Grant),
-		checkSubjectChange(o.Group, current, next))
+		checkSubjectChange(o.Group, current, next), checkExtraNameChange(o.Group, current, next))
 }
 
 // checkSubjectChange keeps an operator from giving its services a subject by which servers outside its scope authorize.
@@ -79,6 +79,9 @@ func checkSubjectChange(name string, current, next *group) *schema.Refusal {
 func (t *transaction) checkGrantVersion(grant *schema.Grant) *schema.Refusal {
 	if !t.rules.HasExtendedGrants && grant.IsExtended() {
 		return schema.Refuse(schema.Conflict, "max_absence, organization and organizational_unit need state version 2, and the cluster has version 1")
+	}
+	if !t.rules.HasRSARoots && grant.ChoosesCertificates() {
+		return schema.Refuse(schema.Conflict, "issuers, dns_suffixes and certify_addresses need state version 4")
 	}
 	if !t.rules.HasEmptyGrants && slices.Contains(grant.Services, schema.EmptyGrant) {
 		return schema.Refuse(schema.Conflict, "service %s needs state version 4", schema.EmptyGrant)

@@ -168,7 +168,7 @@ func (t *transaction) adoptMembers(control *schema.ControlRecord, pending *membe
 }
 
 // adoptRoots restarts the current step of a rotation, since the log age of the dropped branch is unknown. It keeps
-// only those extra roots that both branches have, and leaves the bundle's version to the caller.
+// only those extra roots and RSA roots that both branches have, and leaves the bundle's version to the caller.
 func (t *transaction) adoptRoots(keys *keyState) {
 	roots, adopted := t.editRoots(), keys.Roots
 	adopted.Sequence, adopted.LongerLifetimeEnd = roots.Sequence, roots.LongerLifetimeEnd
@@ -178,6 +178,10 @@ func (t *transaction) adoptRoots(keys *keyState) {
 			adopted.Bundle.ExtraRoots = append(adopted.Bundle.ExtraRoots, root)
 		}
 	}
+	adopted.RSAKeys, adopted.Bundle.RSARoots = roots.RSAKeys, roots.Bundle.RSARoots
+	adopted.retainRSARoots(func(id schema.RSARootID) bool {
+		return slices.Contains(keys.RSARoots, id) && (roots.getRSAStatus(id) == 0 || len(adopted.Bundle.Roots) > 0) && !adopted.isReplacing()
+	})
 	if *roots = adopted; roots.Rotation != nil && !roots.isGenerating() {
 		roots.Rotation.Deadline = max(t.computeLastCertificateEnd(), t.seal.Age+roots.Rotation.Delay)
 	}

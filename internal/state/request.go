@@ -166,6 +166,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planLegacyRequest(request)
 	case *schema.PublishAuthority:
 		return t.planPublishAuthority(request, o)
+	case *schema.AcknowledgeRSAShare:
+		return t.planAcknowledgeRSAShare(request, o)
 	default:
 		return t.planAdminRequest(request)
 	}

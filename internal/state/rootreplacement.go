@@ -41,8 +41,11 @@ func (s *rootSet) beginReplacement(keyID schema.RootID, key schema.PublicKey) {
 	for i := range s.Bundle.Roots {
 		s.Bundle.Roots[i].Status = schema.RootRetired
 	}
+	permitted := s.getPermittedNames(s.Issuers[len(s.Issuers)-1].Root)
 	s.LastRootID++
 	s.Issuers, s.Rotation, s.Alias = []schema.Issuer{{Root: s.LastRootID, Key: key}}, nil, keyAlias{s.LastRootID, keyID}
+	s.setPermittedNames(permitted)
+	s.retainRSARoots(func(schema.RSARootID) bool { return false })
 }
 
 func (t *transaction) planReplaceRoot() (effect, *schema.Refusal) {

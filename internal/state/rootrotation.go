@@ -46,9 +46,20 @@ func (t *transaction) planRotateRoot(o *schema.RotateRoot) (effect, *schema.Refu
 	if roots := t.cluster.getRoots(); roots.Rotation != nil {
 		return nil, schema.Refuse(schema.Conflict, "the rotation to root %d has not finished; see `septet root list`", roots.LastRootID)
 	}
+	var subtrees []string
+	for _, value := range t.records.Scan(kindGroup.prefix()) {
+		if granted := decodeRecord[group](value); !granted.Deleted {
+			subtrees = append(subtrees, granted.ListExtraSubtrees()...)
+		}
+	}
+	permitted := schema.JoinPermittedNames(subtrees)
+	if err := permitted.Validate(); err != nil {
+		return nil, schema.Refuse(schema.Conflict, "the grants do not fit in the name constraints: %v", err)
+	}
 	return func() {
 		roots := t.editRoots()
 		roots.LastRootID++
+		roots.setPermittedNames(permitted)
 		roots.Rotation = &rootRotation{Delay: o.Delay}
 		t.startCeremony()
 	}, nil
@@ -70,6 +81,7 @@ func (t *transaction) appendRootIfDue() {
 	root := t.editCluster().Root
 	notBefore := truncateToSecond(min(t.seal.Time, t.base.origin.genesis.Time) - toMilliseconds(24*time.Hour))
 	root.Index, root.Entry.Issuance = t.getNextIndex(), schema.Issuance{NotBefore: notBefore, NotAfter: pki.MaxTime}
+	root.Entry.Permitted = t.cluster.getRoots().getPermittedNames(root.Entry.Root)
 	root.Entry.TBSHash = hashTBS(t.base.origin.profile.EncodeRootTBS(root.Index, &root.Entry))
 	t.appendEntry(&root.Entry)
 }

@@ -25,9 +25,39 @@ type rootSet struct {
 	Sequence          uint64
 	// Alias is zero until a root is replaced.
 	Alias keyAlias
+	// Permissions has an element for each root that is not retired and permits extra names.
+	Permissions []rootPermission
+	RSAKeys     []RSAKey
+}
+
+type rootPermission struct {
+	Root      schema.RootID
+	Permitted schema.PermittedNames
+}
+
+func (p *rootPermission) Wire(c *wire.Codec) {
+	p.Root.Wire(c)
+	p.Permitted.Wire(c)
+}
+
+func (s *rootSet) getPermittedNames(id schema.RootID) schema.PermittedNames {
+	if index := slices.IndexFunc(s.Permissions, func(permission rootPermission) bool { return permission.Root == id }); index >= 0 {
+		return s.Permissions[index].Permitted
+	}
+	return ""
+}
+
+// setPermittedNames is for LastRootID. It forgets the roots that no longer have a key.
+func (s *rootSet) setPermittedNames(permitted schema.PermittedNames) {
+	s.Permissions = slices.DeleteFunc(slices.Clone(s.Permissions), func(permission rootPermission) bool { return permission.Root != s.Issuers[0].Root })
+	if permitted != "" {
+		s.Permissions = append(s.Permissions, rootPermission{s.LastRootID, permitted})
+	}
 }
 
 func (s *rootSet) Wire(c *wire.Codec) {
+	wire.MarkedList(c, &s.Permissions, "\xfd", func() { wire.List(c, &s.Permissions, schema.MaxSigningRoots) })
+	wire.MarkedList(c, &s.RSAKeys, "\xfe", func() { wire.List(c, &s.RSAKeys, schema.MaxRSARoots) })
 	s.Bundle.Wire(c)
 	wire.List(c, &s.Issuers, schema.MaxSigningRoots)
 	s.LastRootID.Wire(c)
@@ -117,6 +147,8 @@ func (t *transaction) planRootRequest(request *VerifiedRequest) (apply effect, r
 		apply, refusal = t.planSetExtraRoot(o)
 	case *schema.SetDistributionPoint:
 		apply = func() { t.editRoots().DistributionPoint = o.URL }
+	default:
+		apply, refusal = t.planRSARootRequest(request)
 	}
 	return t.sequenceRootRequest(request, apply), cmp.Or(checkSequence(request, t.cluster.getRoots().Sequence, "the", "roots"), refusal)
 }
@@ -165,6 +197,10 @@ func (t *transaction) chooseTerms(o *schema.Issue, host *host, grant *parsedGran
 	}
 	roots := t.cluster.getRoots()
 	t.terms = schema.CertificateTerms{Issuer: roots.getActiveIssuer(), BundleVersion: roots.Bundle.Version, Subject: grant.Subject, DistributionPoint: roots.DistributionPoint}
+	if o.UsesRSA {
+		t.terms.Issuer, t.terms.RSAIssuer = schema.Issuer{}, roots.findRSAKeyByStatus(schema.RootActive).Issuer
+		t.rsaCertificateCount++
+	}
 }
 
 // DistributionPoint returns the URL below which new certificates locate their CRL, or "".
@@ -187,6 +223,14 @@ func (v *View) ListBundledRoots() (certificates [][]byte) {
 func (v *View) IsRootTrusted(id schema.RootID) bool {
 	roots := v.cluster.getRoots()
 	return !roots.isReplacing() && slices.ContainsFunc(roots.Issuers, func(issuer schema.Issuer) bool { return issuer.Root == id })
+}
+
+// IsIssuerTrusted is IsRootTrusted for the root of either kind in terms.
+func (v *View) IsIssuerTrusted(terms *schema.CertificateTerms) bool {
+	if id := terms.RSAIssuer.Root; id != 0 {
+		return v.FindRSAKey(id) != nil
+	}
+	return v.IsRootTrusted(terms.Issuer.Root)
 }
 
 // listRootSerials returns the serial numbers of the published roots that are not retired.

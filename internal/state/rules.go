@@ -88,6 +88,9 @@ type Rules struct {
 	RecoversByLink bool `since:"4"`
 	// The admins may retire every root at once.
 	ReplacesRoots bool `since:"4"`
+	// The admins may add RSA roots. A root and a grant may allow IP addresses and DNS names outside the domain.
+	HasRSARoots   bool `since:"4"`
+	HasExtraNames bool `since:"4"`
 
 	// State version 4: hosts and endpoints.
 

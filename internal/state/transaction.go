@@ -58,6 +58,7 @@ type transaction struct {
 	oldestUsableToken *int64
 	scratch           requestScratch
 	// costlyRefusalCounts is by author.
+	rsaCertificateCount int
 	costlyRefusalCounts map[schema.PublicKey]int
 }
 
@@ -107,6 +108,7 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	t.advanceCeremony()
 	t.appendRootIfDue()
 	t.advanceRootRotation()
+	t.advanceRSARoots()
 	if !t.cluster.Loss.IsOpen || t.revocationsChanged { // a scheduled CRL waits for an unused number
 		t.publishRevocationList()
 	}

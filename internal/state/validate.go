@@ -24,8 +24,11 @@ const MaxTokenLifetime = 10 * 365 * 24 * time.Hour
 func validateOperation(operation schema.Operation) error {
 	switch o := operation.(type) {
 	case *schema.Issue:
-		if err := schema.ValidateLifetime("lifetime", o.Lifetime); err != nil {
+		if err := cmp.Or(schema.ValidateLifetime("lifetime", o.Lifetime), schema.ValidateExtraNames(o.ExtraNames)); err != nil {
 			return err
+		}
+		if o.UsesRSA && !o.AcceptsTerms {
+			return errors.New("a request for the RSA issuer does not accept terms")
 		}
 		if o.Address == "" {
 			return cmp.Or(o.Name.Validate(), o.Options.Validate(""))
@@ -73,9 +76,7 @@ var distributionPointPattern = regexp.MustCompile(`^http://([A-Za-z0-9.-]+|\[[0-
 func ValidateRootOperation(operation schema.Operation) error {
 	switch o := operation.(type) {
 	case *schema.RotateRoot:
-		if o.Delay < 0 || o.Delay > maxRotationDelay {
-			return fmt.Errorf("delay is %v, expected at most %v", o.Delay, maxRotationDelay)
-		}
+		return validateRotationDelay(o.Delay)
 	case *schema.SetExtraRoot:
 		if len(o.Certificate) > schema.MaxCertificateLength || len(o.RevocationList) > schema.MaxExtraRevocationListLength {
 			return fmt.Errorf("certificate and CRL have %d and %d bytes of DER, expected at most %d and %d",
@@ -86,6 +87,13 @@ func ValidateRootOperation(operation schema.Operation) error {
 		if o.URL != "" && (len(o.URL) > schema.MaxURLLength || !distributionPointPattern.MatchString(o.URL)) {
 			return fmt.Errorf("distribution point is %q, expected http://HOST[:PORT][/PATH] in at most %d bytes", o.URL, schema.MaxURLLength)
 		}
+	}
+	return validateRSAOperation(operation)
+}
+
+func validateRotationDelay(delay time.Duration) error {
+	if delay < 0 || delay > maxRotationDelay {
+		return fmt.Errorf("delay is %v, expected at most %v", delay, maxRotationDelay)
 	}
 	return nil
 }
@@ -167,6 +175,19 @@ func ValidateGrant(grant *schema.Grant) error {
 	for _, value := range []string{grant.Subject.Organization, grant.Subject.OrganizationalUnit} {
 		if len(value) > schema.MaxSubjectLength || !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl) {
 			return fmt.Errorf("subject attribute %q is invalid, expected at most %d bytes of UTF-8 without control characters", value, schema.MaxSubjectLength)
+		}
+	}
+	for _, issuer := range grant.Issuers {
+		if err := schema.IssuerKind(cmp.Or(issuer, " ")).Validate(); err != nil {
+			return err
+		}
+	}
+	if len(grant.DNSSuffixes) > schema.MaxPermittedNames {
+		return fmt.Errorf("grant has %d DNS suffixes, expected at most %d", len(grant.DNSSuffixes), schema.MaxPermittedNames)
+	}
+	for _, suffix := range grant.DNSSuffixes {
+		if err := schema.ValidateExternalDNSName(suffix); err != nil {
+			return fmt.Errorf("DNS suffix %w", err)
 		}
 	}
 	for _, network := range grant.Networks {

@@ -423,6 +423,9 @@ def skip_issue(reader: Reader) -> None:
     for marker in (b"\xfe", b"\xfd"):  # incarnation and lifetime
         if reader.read_marker(marker):
             reader.read_fixed(8)
+    reader.read_marker(b"\xfc")  # uses_rsa
+    if reader.read_marker(b"\xfb"):  # extra_names
+        reader.read_list(16, lambda name: name.read_bytes(253))
     if reader.read_marker(b"\x01\x2b\x00"):  # EndpointOptions
         if reader.read_marker(b"\xff"):  # sender
             reader.read_fixed(8)
@@ -455,13 +458,30 @@ def skip_certificate_request(reader: Reader) -> None:
 
 
 def read_certificate_entry(entry: bytes) -> tuple[bytes, bytes | None]:
-    """Returns the tbs_hash, and the key of the issuer unless that is root 0."""
+    """Returns the tbs_hash, and the key of the issuer unless that is root 0. That of an RSA root is its modulus."""
     require(entry[1] == CERTIFICATE_TAG, "the entry does not log this certificate")
     reader = Reader(entry[2:])
     skip_certificate_request(reader)
     tbs_hash = reader.read_fixed(8 + 8 + 32)[-32:]
-    has_key = reader.offset < len(reader.data) and reader.read_integer(4) != 0
-    return tbs_hash, reader.read_fixed(32) if has_key else None
+    if reader.offset == len(reader.data):
+        return tbs_hash, None
+    if reader.read_integer(4) != 0:
+        return tbs_hash, reader.read_fixed(32)
+    reader.read_fixed(8)  # bundle_version
+    for maximum in (64, 64, 128):
+        reader.read_bytes(maximum)
+    if reader.offset == len(reader.data):
+        return tbs_hash, None
+    reader.read_fixed(8)
+    return tbs_hash, [reader.read_bytes(maximum) for maximum in (512, 64, 512)][-1]
+
+
+def verify_rsa(modulus: bytes, digest: bytes, signature: bytes) -> bool:
+    """Checks RSASSA-PKCS1-v1_5 with SHA-256 and the exponent 65537."""
+    suffix = bytes.fromhex("003031300d060960864801650304020105000420") + digest
+    expected = b"\0\1" + suffix.rjust(len(modulus) - 2, b"\xff")
+    value, divisor = int.from_bytes(signature, "big"), int.from_bytes(modulus, "big")
+    return value < divisor and pow(value, 65537, divisor) == int.from_bytes(expected, "big")
 
 
 def verify_certificate(chain: Chain, entry: bytes, pem: str) -> None:
@@ -472,6 +492,9 @@ def verify_certificate(chain: Chain, entry: bytes, pem: str) -> None:
     tbs, _, signature = split_der_sequence(decode_base64("".join(match[1].split())))
     tbs_hash, issuer_key = read_certificate_entry(entry)
     require(hash_bytes(tbs) == tbs_hash, "the entry does not log this certificate")
+    if issuer_key is not None and len(issuer_key) > 32:
+        require(verify_rsa(issuer_key, tbs_hash, signature[-len(issuer_key) :]), "the root has not signed this certificate")
+        return
     # The DER of an Ed25519 key or signature ends with its raw bytes.
     root_key = issuer_key or split_der_sequence(split_der_sequence(authority.root_certificate)[0])[6][-32:]
     require(ed25519.verify(root_key, tbs, signature[-64:]), "the root has not signed this certificate")

@@ -289,8 +289,12 @@ func (s *Server) completeOrder(b *binding, o *order, csr *x509.CertificateReques
 		return
 	}
 	s.config.Logger.Info("certificate issued through ACME", "instance", b.name.String(), "account", o.accountID, "index", certificate.Leaf.SerialNumber)
-	// The chain ends with the root, since certbot rejects a chain of one certificate.
-	o.status, o.certificateChain = statusValid, append(credentials.EncodeCertificate(certificate.Leaf), credentials.EncodeCertificate(certificate.Root)...)
+	// Without an intermediate the chain ends with the root, since certbot rejects a chain of one certificate.
+	chain := certificate.ListChain()
+	if len(chain) == 1 {
+		chain = append(chain, certificate.Root)
+	}
+	o.status, o.certificateChain = statusValid, credentials.EncodeCertificate(chain...)
 }
 
 func getCertificate(_ *request, o *order) (*response, error) {

@@ -54,7 +54,7 @@ func Encode(credential *renewal.Credential, chain *verify.Chain) (map[string][]b
 		return nil, err
 	}
 	files := map[string][]byte{
-		CertificateFile: EncodeCertificate(credential.Leaf),
+		CertificateFile: EncodeCertificate(credential.ListChain()...),
 		BundleFile:      EncodeCertificate(credential.Bundle.ListCertificates()...),
 		ReceiptFile:     receipt,
 	}
@@ -118,16 +118,16 @@ func LoadFromRoot(root *os.Root, chain *verify.Chain) (*renewal.Credential, erro
 
 func load(readText textReader, directory string, chain *verify.Chain) (*renewal.Credential, error) {
 	certificatePath, bundlePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, BundleFile), filepath.Join(directory, KeyFile)
-	certificates, err := readCertificates(readText, certificatePath)
+	certificates, err := parseCertificates(readText, certificatePath)
 	if err != nil {
 		return nil, err
 	}
-	credential := new(renewal.Credential)
+	credential := &renewal.Credential{Certificate: renewal.Certificate{Intermediates: certificates[1:]}}
 	credential.Receipt, err = loadReceipt(readText, filepath.Join(directory, ReceiptFile), chain)
 	if err != nil {
 		return nil, err
 	}
-	credential.Leaf, err = chain.SelectForReceipt(credential.Receipt).VerifyCertificate(certificates[0].Bytes, credential.Receipt, nil)
+	credential.Leaf, err = chain.SelectForReceipt(credential.Receipt).VerifyCertificate(certificates[0].Raw, credential.Receipt, nil)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
@@ -135,11 +135,15 @@ func load(readText textReader, directory string, chain *verify.Chain) (*renewal.
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(roots, func(root *x509.Certificate) bool { return bytes.Equal(root.RawSubject, credential.Leaf.RawIssuer) })
-	if index < 0 {
-		return nil, fmt.Errorf("%s lacks the cluster's root certificate %q", bundlePath, credential.Leaf.Issuer)
+	if credential.Leaf.SignatureAlgorithm != x509.SHA256WithRSA {
+		credential.Intermediates = nil
 	}
-	credential.Root = roots[index]
+	last := credential.ListChain()[len(credential.Intermediates)]
+	index := slices.IndexFunc(roots, func(root *x509.Certificate) bool { return bytes.Equal(root.RawSubject, last.RawIssuer) })
+	if index < 0 {
+		return nil, fmt.Errorf("%s lacks the cluster's root certificate %q", bundlePath, last.Issuer)
+	}
+	credential.Root = append(slices.Clone(credential.Intermediates), roots[index])[0]
 	switch credential.Key, err = readKey(readText, keyPath); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
@@ -157,7 +161,7 @@ func CheckBundle(directory string, bundle *verify.Bundle, isLoggedRoot func(*x50
 	certificates, err := parseCertificates(config.ReadRegularText, path)
 	for _, certificate := range certificates {
 		root := bundle.FindIssuer(certificate)
-		if (root == nil || !root.Equal(certificate)) && !slices.ContainsFunc(bundle.ListCertificates(), certificate.Equal) && !isLoggedRoot(certificate) {
+		if (root == nil || !root.Equal(certificate)) && !slices.ContainsFunc(bundle.WithRSA().ListCertificates(), certificate.Equal) && !isLoggedRoot(certificate) {
 			return fmt.Errorf("%s: %q is not one of the cluster's root certificates", path, certificate.Subject)
 		}
 	}
@@ -240,7 +244,7 @@ func DecodeRevocationLists(content []byte) (lists []*x509.RevocationList, err er
 		}
 		lists = append(lists, list)
 	}
-	if count := len(lists); count == 0 || count > schema.MaxSigningRoots+schema.MaxExtraRoots {
+	if count := len(lists); count == 0 || count > schema.MaxSigningRoots+schema.MaxExtraRoots+schema.MaxRSARoots {
 		return nil, fmt.Errorf("file has %d PEM blocks %q, expected one for each root", count, revocationListBlockType)
 	}
 	return lists, nil

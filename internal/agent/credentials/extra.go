@@ -32,7 +32,7 @@ func AddExtraFiles(files map[string][]byte, names []string, credential *renewal.
 				files[name] = list.Raw
 			}
 		case config.KeyStoreFile:
-			files[name], err = pkcs12.Modern2023.Encode(credential.Key, credential.Leaf, nil, pkcs12.DefaultPassword)
+			files[name], err = pkcs12.Modern2023.Encode(credential.Key, credential.Leaf, credential.Intermediates, pkcs12.DefaultPassword)
 		case config.TrustStoreFile:
 			files[name], err = pkcs12.Modern2023.EncodeTrustStoreEntries(listTrustStoreEntries(credential.Bundle.ListCertificates()), pkcs12.DefaultPassword)
 		}

@@ -168,8 +168,8 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 			return nil, status.Errorf(codes.Internal, "encode the key of %s: %v", name, err)
 		}
 		response.Svids = append(response.Svids, &workload.X509SVID{
-			SpiffeId: credential.Leaf.URIs[0].String(), X509Svid: credential.Leaf.Raw, X509SvidKey: key,
-			Bundle: encodeBundle(state.Bundle), Hint: name.String(),
+			SpiffeId: credential.Leaf.URIs[0].String(), X509Svid: encodeCertificates(credential.ListChain()), X509SvidKey: key,
+			Bundle: encodeCertificates(state.Bundle.ListCertificates()), Hint: name.String(),
 		})
 	}
 	return response, addRevocationLists(response, &response.Crl, instances, states)
@@ -195,18 +195,18 @@ func checkCredential(name schema.InstanceName, state State) error {
 // credential it needs a CRL from a replica: the bundle of the state file may be older than the caller's.
 func buildBundlesResponse(instances []Instance, states []State) (*workload.X509BundlesResponse, error) {
 	for _, state := range states {
-		var root *x509.Certificate
+		var certificate *x509.Certificate // Its URI has the trust domain.
 		switch list := state.RevocationList; {
 		case state.IsStarting:
 			return nil, errResponseDeferred
 		case state.Credential != nil:
-			root = state.Credential.Root
+			certificate = state.Credential.Leaf
 		case list != nil && list.Receipt != nil:
-			root = list.Bundle.Roots[0].Certificate
+			certificate = list.Bundle.Roots[0].Certificate
 		default:
 			continue
 		}
-		response := &workload.X509BundlesResponse{Bundles: map[string][]byte{root.URIs[0].String(): encodeBundle(state.Bundle)}}
+		response := &workload.X509BundlesResponse{Bundles: map[string][]byte{"spiffe://" + certificate.URIs[0].Host: encodeCertificates(state.Bundle.ListCertificates())}}
 		return response, addRevocationLists(response, &response.Crl, instances, states)
 	}
 	return nil, status.Error(codes.Unavailable, "no certificate has been issued yet")
@@ -222,6 +222,9 @@ func addRevocationLists(response proto.Message, field *[][]byte, instances []Ins
 				newest = list
 			}
 		}
+		if slices.ContainsFunc(states, func(state State) bool { return state.Bundle != nil && state.Bundle.TrustsRSA }) {
+			newest = revocation.WithRSA(newest)
+		}
 		if newest == nil {
 			return status.Error(codes.Unavailable, "no replica has supplied a CRL")
 		}
@@ -236,8 +239,8 @@ func addRevocationLists(response proto.Message, field *[][]byte, instances []Ins
 	return nil
 }
 
-func encodeBundle(bundle *verify.Bundle) (der []byte) {
-	for _, certificate := range bundle.ListCertificates() {
+func encodeCertificates(certificates []*x509.Certificate) (der []byte) {
+	for _, certificate := range certificates {
 		der = append(der, certificate.Raw...)
 	}
 	return der

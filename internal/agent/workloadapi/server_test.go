@@ -174,10 +174,10 @@ func TestChangeWakesOnlyTheCallersThatItSelects(t *testing.T) {
 }
 
 func TestBundlesResponseHasTheWholeRevocationListOrIsRefused(t *testing.T) {
-	root := &x509.Certificate{URIs: []*url.URL{{}}}
+	leaf := &x509.Certificate{URIs: []*url.URL{{}}}
 	for length, expectedCode := range map[int]codes.Code{MaxRevocationListSize: codes.OK, maxResponseSize: codes.ResourceExhausted} {
 		list := &client.RevocationList{Bundle: new(verify.Bundle), RevocationList: &x509.RevocationList{Raw: make([]byte, length)}}
-		states := []State{{Bundle: list.Bundle, Credential: &client.Credential{Certificate: client.Certificate{Root: root}}, RevocationList: list}}
+		states := []State{{Bundle: list.Bundle, Credential: &client.Credential{Certificate: client.Certificate{Leaf: leaf}}, RevocationList: list}}
 		if response, err := buildBundlesResponse(make([]Instance, 1), states); status.Code(err) != expectedCode || err == nil && len(response.Crl) != 1 {
 			t.Errorf("a CRL of %d bytes gives error %v, expected code %v and no response without it", length, err, expectedCode)
 		}

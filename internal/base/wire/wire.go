@@ -268,6 +268,18 @@ func Optional[T any, P Pointer[T]](c *Codec, value **T) {
 	}
 }
 
+// MarkedList codes nothing for an empty list, and otherwise prefix and what codeList codes. See Marker.
+func MarkedList[T any](c *Codec, list *[]T, prefix string, codeList func()) {
+	isPresent := len(*list) > 0
+	if c.Marker(&isPresent, prefix); isPresent {
+		if codeList(); len(*list) == 0 {
+			c.Fail(errors.New("optional list is empty, expected it to be omitted"))
+		}
+	} else if c.decoding {
+		*list = nil
+	}
+}
+
 // Extension codes the fields that a later version has added to a structure, which must end the
 // encoding. The zero value takes no bytes, so the encodings of the earlier version stay valid.
 func Extension[T comparable](c *Codec, value *T, codeValue func(*Codec, *T)) {

@@ -163,13 +163,22 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return c.startRelays(ctx)
 }
 
-func (c *Cluster) enrollHost(ctx context.Context) error {
+func (c *Cluster) setHostGrant(ctx context.Context, flags ...string) error {
 	const unlimited = "4294967295"
+	_, err := c.Run(ctx, append([]string{
+		"group", "set", HostGroup, "--service=*", "--network=0.0.0.0/0,::/0", "--max-instances", unlimited, "--operations-per-minute", unlimited, commandTimeout,
+	}, flags...)...)
+	return err
+}
+
+func (c *Cluster) enrollHost(ctx context.Context) error {
+	if err := c.setHostGrant(ctx); err != nil {
+		return err
+	}
 	tokenPath := c.Path("host", "join.token")
 	_ = os.Remove(tokenPath) // It exists only after an interruption.
 	defer os.Remove(tokenPath)
 	for _, arguments := range [][]string{
-		{"group", "set", HostGroup, "--service=*", "--network=0.0.0.0/0,::/0", "--max-instances", unlimited, "--operations-per-minute", unlimited, commandTimeout},
 		{"token", "create", HostGroup, "--out", tokenPath, commandTimeout},
 		{"host", "join", "--token", tokenPath, "--name", HostName, "--datacenter", hostDatacenter, commandTimeout},
 	} {

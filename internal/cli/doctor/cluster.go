@@ -33,6 +33,7 @@ func (r *Report) checkObservation(observation *Observation) {
 	r.lacksQuorum = len(observation.listReporters("", isVoting)) < observation.Membership.Quorum()
 	r.checkReachability(observation)
 	r.checkMembers(observation)
+	r.checkRSARoots(observation)
 	if observation.countAnswers() > 0 {
 		r.checkClocks(observation)
 	}

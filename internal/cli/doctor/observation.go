@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/lomafreight/septet/client"
@@ -148,4 +149,20 @@ func (s *Observation) listPeerReporters(name string, condition func(protocol.Pee
 
 func isServing(status *client.Status) bool {
 	return status.Phase == protocol.PhaseServing && status.WaitingFor == ""
+}
+
+// FindMajority returns the value that more than half of all members report. At least one of those is honest.
+func FindMajority[T any](statuses []client.MemberStatus, getField func(*client.Status) T) (value T, found bool) {
+	for _, candidate := range statuses {
+		count := 0
+		for _, other := range statuses {
+			if candidate.Status != nil && other.Status != nil && reflect.DeepEqual(getField(candidate.Status), getField(other.Status)) {
+				count++
+			}
+		}
+		if 2*count > len(statuses) {
+			return getField(candidate.Status), true
+		}
+	}
+	return value, false
 }

@@ -48,7 +48,9 @@ func CheckContents(request *x509.CertificateRequest, dnsNames []string, uri stri
 		}
 	}
 	for _, address := range request.IPAddresses {
-		missing = append(missing, fmt.Sprint("the IP address ", address))
+		if !isCertified(address.String()) {
+			missing = append(missing, fmt.Sprint("the IP address ", address))
+		}
 	}
 	for _, address := range request.EmailAddresses {
 		missing = append(missing, fmt.Sprintf("the email address %q", address))

@@ -2,6 +2,8 @@ package pki
 
 import (
 	"fmt"
+	"net"
+	"net/netip"
 	"strings"
 
 	"golang.org/x/crypto/cryptobyte/asn1"
@@ -47,15 +49,24 @@ type template struct {
 	extensions string
 	// altNames ends with zero elements if there are fewer.
 	altNames [3 + schema.MaxAliases]generalName
+	// extraNames follow altNames.
+	extraNames []string
 }
 
 // EncodeCertificateTBS returns the TBSCertificate of the entry at index, which is also its serial
 // number. It ignores entry.TBSHash, and does not validate the request's names or key.
 func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEntry) ([]byte, error) {
-	p = p.selectIssuer(entry.Terms.Issuer)
+	isRSAIssuer := entry.Terms.RSAIssuer.Root != 0
+	if p = p.selectIssuer(entry.Terms.Issuer); isRSAIssuer {
+		p = p.selectRSAIssuer(&entry.Terms.RSAIssuer)
+	}
 	t := template{keyUsage: usageSign, extensions: p.leafExtensions, granted: entry.Terms.Subject}
 	if entry.Terms.DistributionPoint != "" {
-		t.extensions += encodeDistributionPoint(entry.Terms.DistributionPoint + "/" + FormatRevocationListName(entry.Terms.Issuer.Root))
+		listName := FormatRevocationListName(entry.Terms.Issuer.Root)
+		if isRSAIssuer {
+			listName = entry.Terms.RSAIssuer.Root.FormatRevocationListName()
+		}
+		t.extensions += encodeDistributionPoint(entry.Terms.DistributionPoint + "/" + listName)
 	}
 	switch operation := entry.Request.Operation.(type) {
 	case *schema.Issue:
@@ -69,7 +80,7 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 			instanceName, spiffeID = schema.InstanceDNSName(p.domain, *name), FormatSPIFFEID(p.domain, name.Service)
 			serviceName = instanceName[len(name.Instance)+1:]
 		}
-		t.publicKeyInfo = operation.PublicKeyInfo
+		t.publicKeyInfo, t.extraNames = operation.PublicKeyInfo, operation.ExtraNames
 		if isRSA(t.publicKeyInfo) {
 			t.keyUsage = usageSignAndEncipher
 		}
@@ -102,7 +113,7 @@ func (p *Profile) EncodeRootTBS(index int64, entry *schema.RootEntry) ([]byte, e
 	t := template{
 		publicKeyInfo: EncodePublicKeyInfo(entry.CAKey),
 		keyUsage:      usageAuthority,
-		extensions:    buildConstant(p.addRootExtensions),
+		extensions:    buildConstant(func(b *builder) { p.addRootExtensions(b, entry.Permitted) }),
 		altNames:      [3 + schema.MaxAliases]generalName{{tagURI, "spiffe://" + p.domain}},
 	}
 	return p.encodeTBS(index, &entry.Issuance, &t)
@@ -113,7 +124,7 @@ func (p *Profile) encodeTBS(index int64, issuance *schema.Issuance, t *template)
 	b.addElement(asn1.SEQUENCE, func() {
 		b.addElement(tagVersion, func() { b.addInteger(2) }) // version 3
 		b.addIndex(index)
-		b.addRaw(algorithmEd25519)
+		b.addRaw(p.algorithm)
 		b.addRaw(p.issuer)
 		b.addElement(asn1.SEQUENCE, func() {
 			b.addTime(issuance.NotBefore)
@@ -129,19 +140,26 @@ func (p *Profile) encodeTBS(index int64, issuance *schema.Issuance, t *template)
 			b.addElement(asn1.SEQUENCE, func() {
 				b.addExtension(oidKeyUsage, true, func() { b.addRaw(t.keyUsage) })
 				b.addRaw(t.extensions)
-				addAltNames(b, t.altNames[:])
+				addAltNames(b, t.altNames[:], t.extraNames)
 			})
 		})
 	})
 	return b.output, b.err
 }
 
-func addAltNames(b *builder, names []generalName) {
+func addAltNames(b *builder, names []generalName, extraNames []string) {
 	b.addExtension(oidSubjectAltName, false, func() {
 		b.addElement(asn1.SEQUENCE, func() {
 			for _, name := range names {
 				if name.tag != 0 {
 					b.addString(name.tag, name.value)
+				}
+			}
+			for _, name := range extraNames {
+				if address, err := netip.ParseAddr(name); err == nil {
+					b.addString(tagIPAddress, string(address.AsSlice()))
+				} else {
+					b.addString(tagDNSName, name)
 				}
 			}
 		})
@@ -171,8 +189,8 @@ func (p *Profile) addLeafExtensions(b *builder) {
 	p.addAuthorityKeyID(b)
 }
 
-// addRootExtensions limits the root to leaves in the domain, without IP addresses.
-func (p *Profile) addRootExtensions(b *builder) {
+// addRootExtensions limits the root to leaves in the domain and in extra. Without a network it excludes every IP address.
+func (p *Profile) addRootExtensions(b *builder, extra schema.PermittedNames) {
 	b.addExtension(oidBasicConstraints, true, func() {
 		b.addElement(asn1.SEQUENCE, func() {
 			b.addRaw(booleanTrue)
@@ -186,7 +204,16 @@ func (p *Profile) addRootExtensions(b *builder) {
 			if p.isVersion1 { // Rustls rejects every certificate under this constraint.
 				permitted = append(permitted, generalName{tagURI, p.domain})
 			}
-			b.addSubtrees(tagPermittedSubtrees, permitted...)
+			suffixes, networks := extra.Split()
+			for _, suffix := range suffixes {
+				permitted = append(permitted, generalName{tagDNSName, suffix})
+			}
+			for _, network := range networks {
+				permitted = append(permitted, generalName{tagIPAddress, string(network.Addr().AsSlice()) + string(net.CIDRMask(network.Bits(), network.Addr().BitLen()))})
+			}
+			if b.addSubtrees(tagPermittedSubtrees, permitted...); len(networks) > 0 {
+				return
+			}
 			anyIPv4, anyIPv6 := strings.Repeat("\x00", 8), strings.Repeat("\x00", 32) // address and mask
 			b.addSubtrees(tagExcludedSubtrees, generalName{tagIPAddress, anyIPv4}, generalName{tagIPAddress, anyIPv6})
 		})

@@ -25,6 +25,8 @@ const keyIDLength = 20
 type Profile struct {
 	domain string
 	keyID  string
+	// algorithm is the DER AlgorithmIdentifier of the signature.
+	algorithm string
 	// issuer and leafExtensions hold DER that is the same in every certificate.
 	issuer, leafExtensions string
 	// serviceSuffix follows a service in its DNS name, and spiffePrefix precedes it in its SPIFFE ID.
@@ -65,7 +67,7 @@ func (p *Profile) selectIssuer(issuer schema.Issuer) *Profile {
 }
 
 func (p *Profile) setIssuer(commonName string, keyID schema.Hash) {
-	p.keyID = string(keyID[:keyIDLength])
+	p.algorithm, p.keyID = algorithmEd25519, string(keyID[:keyIDLength])
 	p.issuer = buildConstant(func(b *builder) { b.addName(attribute{oidCommonName, commonName}) })
 	p.leafExtensions = buildConstant(p.addLeafExtensions)
 }

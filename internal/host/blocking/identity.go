@@ -1,6 +1,7 @@
 package blocking
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -23,6 +24,9 @@ type IdentityConfig struct {
 	Aliases           []string
 	Labels            schema.Labels
 	Lifetime          time.Duration
+	Issuer            schema.IssuerKind
+	ExtraNames        []string
+	TrustsRSA         bool
 	GenerateKey       func() (crypto.Signer, error)
 	Stored            *renewal.Credential
 	OnIssue           func(*renewal.Credential)
@@ -45,7 +49,7 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	if err := validateEndpoint(config.Name, config.Address); err != nil {
 		return nil, err
 	}
-	if err := schema.ValidateLifetime("Lifetime", config.Lifetime); err != nil {
+	if err := cmp.Or(schema.ValidateLifetime("Lifetime", config.Lifetime), config.Issuer.Validate(), schema.ValidateExtraNames(config.ExtraNames)); err != nil {
 		return nil, err
 	}
 	options := schema.EndpointOptions{Ports: config.Ports, Aliases: config.Aliases, Labels: config.Labels}
@@ -53,10 +57,10 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 		return nil, err
 	}
 	i := &Identity{client: c, config: config}
-	i.config.Stored = nil
+	i.config.Stored, i.config.TrustsRSA = nil, config.TrustsRSA || config.Issuer == schema.IssuerRSA
 	settings := renewal.IdentityConfig{
 		Name: config.Name, Aliases: config.Aliases, Lifetime: config.Lifetime, GenerateKey: config.GenerateKey, Stored: config.Stored, DiscardCredential: config.DiscardCredential,
-		OnChange: i.changes.notifyAll,
+		UsesRSA: config.Issuer == schema.IssuerRSA, ExtraNames: config.ExtraNames, OnChange: i.changes.notifyAll,
 	}
 	if config.GenerateKey == nil {
 		settings.GenerateKey = func() (crypto.Signer, error) { return GenerateKey("") }

@@ -22,12 +22,14 @@ import (
 
 // IssueRequest is client.IssueRequest, which documents it.
 type IssueRequest struct {
-	Name      schema.InstanceName
-	PublicKey crypto.PublicKey
-	CSR       *x509.CertificateRequest
-	Address   string
-	Options   schema.EndpointOptions
-	Lifetime  time.Duration
+	Name       schema.InstanceName
+	PublicKey  crypto.PublicKey
+	CSR        *x509.CertificateRequest
+	Address    string
+	Options    schema.EndpointOptions
+	Lifetime   time.Duration
+	Issuer     schema.IssuerKind
+	ExtraNames []string
 }
 
 // Issue returns a certificate once its signature and its receipt are verified.
@@ -40,6 +42,8 @@ func (c *Client) Issue(ctx context.Context, request IssueRequest) (*renewal.Cert
 		err = c.checkCSRContents(ctx, &request)
 	}
 	issue := &schema.Issue{Name: request.Name, PublicKeyInfo: publicKeyInfo, Address: request.Address, AcceptsTerms: true, Lifetime: request.Lifetime}
+	issue.UsesRSA, issue.ExtraNames = request.Issuer == schema.IssuerRSA, request.ExtraNames
+	err = cmp.Or(err, request.Issuer.Validate(), schema.ValidateExtraNames(request.ExtraNames))
 	if !request.Options.Equal(nil) {
 		issue.Options = &request.Options
 	}
@@ -74,7 +78,7 @@ func (c *Client) checkCSRContents(ctx context.Context, request *IssueRequest) er
 	for _, alias := range request.Options.Aliases {
 		dnsNames = append(dnsNames, schema.AliasDNSName(domain, alias))
 	}
-	return invalid.MarkError(pkcs10.CheckContents(request.CSR, dnsNames, pki.FormatSPIFFEID(domain, name.Service)))
+	return invalid.MarkError(pkcs10.CheckContents(request.CSR, append(dnsNames, request.ExtraNames...), pki.FormatSPIFFEID(domain, name.Service)))
 }
 
 // GenerateKey returns a leaf key of type p256, p384, p521, rsa2048, rsa3072, rsa4096 or ed25519. The empty type is p256.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/verify"
 )
@@ -74,3 +75,13 @@ func (c *Client) watchRevocations(ctx context.Context, callback func()) error {
 		}
 	}
 }
+
+// CompleteRSALists returns list for a workload that trusts the RSA roots, with the CRL of each.
+func (c *Client) CompleteRSALists(ctx context.Context, list *revocation.List) (*revocation.List, error) {
+	return Await(ctx, c, func(scope *sched.Scope, done func(*revocation.List, error)) {
+		c.core.Revocations.CompleteRSALists(scope, list, done)
+	})
+}
+
+// FollowRSALists makes the client hold the CRLs of the RSA roots too, for revocation.WithRSA.
+func (c *Client) FollowRSALists() { c.Post(c.core.Revocations.FollowRSALists) }

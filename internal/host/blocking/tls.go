@@ -100,7 +100,11 @@ func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
 	if list.IsRevoked(credential.Leaf) {
 		return nil, errors.Join(fmt.Errorf("certificate %d of %s is %w", credential.Leaf.SerialNumber, i.config.Name, ErrRevoked), i.Err())
 	}
-	return &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}, nil
+	certificate := &tls.Certificate{PrivateKey: credential.Key, Leaf: credential.Leaf}
+	for _, element := range credential.ListChain() {
+		certificate.Certificate = append(certificate.Certificate, element.Raw)
+	}
+	return certificate, nil
 }
 
 func (i *Identity) requireCredential() (*renewal.Credential, error) {
@@ -126,7 +130,12 @@ func (i *Identity) newPeerVerifier(usage x509.ExtKeyUsage, allowedServices []str
 			return err
 		}
 		peer, roots := state.PeerCertificates[0], x509.NewCertPool()
-		for _, root := range i.SelectBundle(credential).ListTrustedRoots() {
+		bundle := i.SelectBundle(credential)
+		trusted := bundle.ListTrustedRoots()
+		if i.config.TrustsRSA { // The CA above an RSA root is no anchor here.
+			trusted = append(trusted, bundle.RSARoots...)
+		}
+		for _, root := range trusted {
 			roots.AddCert(root.Certificate)
 		}
 		if _, err := peer.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {

@@ -21,9 +21,16 @@ import (
 // A Certificate is an issued certificate with the proof that it is in the log.
 type Certificate struct {
 	Leaf, Root *x509.Certificate
-	Receipt    *schema.Receipt
+	// Intermediates follow Leaf in a handshake. There are none unless Root is an RSA root under another CA.
+	Intermediates []*x509.Certificate
+	Receipt       *schema.Receipt
 	// Bundle has the roots that the holder must trust to accept its peers until Leaf expires.
 	Bundle *verify.Bundle
+}
+
+// ListChain returns Leaf and Intermediates.
+func (c *Certificate) ListChain() []*x509.Certificate {
+	return append([]*x509.Certificate{c.Leaf}, c.Intermediates...)
 }
 
 // A Credential is a certificate with its private key.
@@ -54,9 +61,12 @@ func (s *Set) CompleteCertificate(scope *sched.Scope, result *submit.Result, don
 		}
 		if err != nil {
 			done(nil, s.config.Submitter.NewOutcomeUnknownError(result.Request, err))
-		} else {
-			done(&Certificate{Leaf: result.Leaf, Root: root.Certificate, Receipt: result.Receipt, Bundle: bundle}, nil)
+			return
 		}
+		if root.RSAID != 0 {
+			bundle = bundle.WithRSA()
+		}
+		done(&Certificate{Leaf: result.Leaf, Root: root.Certificate, Intermediates: root.ListIntermediates(), Receipt: result.Receipt, Bundle: bundle}, nil)
 	}
 	entry, err := schema.ParseEntry(result.Receipt.Entry)
 	if logged, isCertificate := entry.(*schema.CertificateEntry); isCertificate {
@@ -109,7 +119,13 @@ func (c *Credential) matchesName(name schema.InstanceName) bool {
 	return err == nil && certifiedName == name && isComparable && publicKey.Equal(c.Leaf.PublicKey)
 }
 
-// hasAliases requires that c matches some instance.
-func (c *Credential) hasAliases(aliases []string) bool {
-	return slices.EqualFunc(c.Leaf.DNSNames[2:], aliases, func(name, alias string) bool { return strings.HasPrefix(name, alias+".") })
+// matchesContents requires that c matches some instance.
+func (c *Credential) matchesContents(config *IdentityConfig) bool {
+	names := slices.Clone(c.Leaf.DNSNames[2:])
+	for _, address := range c.Leaf.IPAddresses {
+		names = append(names, address.String())
+	}
+	aliasNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(config.ExtraNames, name) })
+	return len(names) == len(aliasNames)+len(config.ExtraNames) && config.UsesRSA == (c.Leaf.SignatureAlgorithm == x509.SHA256WithRSA) &&
+		slices.EqualFunc(aliasNames, config.Aliases, func(name, alias string) bool { return strings.HasPrefix(name, alias+".") })
 }

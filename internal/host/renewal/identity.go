@@ -25,6 +25,9 @@ type IdentityConfig struct {
 	Aliases []string
 	// Lifetime, unless 0, is the one to request. A stored credential with a longer one is renewed at once.
 	Lifetime time.Duration
+	// UsesRSA and ExtraNames are those of schema.Issue.
+	UsesRSA    bool
+	ExtraNames []string
 	// GenerateKey runs off the loop, and returns the key for each certificate.
 	GenerateKey func() (crypto.Signer, error)
 	// Stored is a verified credential from an earlier run. It is ignored if it is for another name or key.
@@ -39,6 +42,16 @@ type IdentityConfig struct {
 	OnIssue func(credential *Credential, done func())
 	// OnChange, unless nil, follows each change of the credential or of the error, and Close.
 	OnChange func()
+}
+
+// BuildIssue returns the operation for a certificate, without an endpoint.
+func (i *Identity) BuildIssue(publicKeyInfo []byte) *schema.Issue {
+	c := &i.config
+	issue := &schema.Issue{Name: c.Name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true, Lifetime: c.Lifetime, UsesRSA: c.UsesRSA, ExtraNames: c.ExtraNames}
+	if len(c.Aliases) > 0 {
+		issue.Options = &schema.EndpointOptions{Aliases: c.Aliases}
+	}
+	return issue
 }
 
 type identityState uint8
@@ -82,6 +95,7 @@ type snapshot struct {
 	// position is that of the head of its receipt, which no longer verifies once a recovery has dropped it. It is zero without a receipt.
 	position trust.Position
 	root     schema.RootID
+	rsaRoot  schema.RSARootID
 	lifetime time.Duration
 	// Renewal is due at this time of the scheduler, or at this time of a seal.
 	renewAt     time.Duration
@@ -100,7 +114,7 @@ func (s *Set) Add(config IdentityConfig) *Identity {
 	if stored != nil && stored.matchesName(config.Name) {
 		i.setCredential(initial, stored)
 		i.trackCertificate(initial, stored, s.env.WallTime())
-		if config.Lifetime != 0 && initial.lifetime > config.Lifetime || !stored.hasAliases(config.Aliases) || s.config.Trust.ContainsLost(initial.position) {
+		if config.Lifetime != 0 && initial.lifetime > config.Lifetime || !stored.matchesContents(&config) || s.config.Trust.ContainsLost(initial.position) {
 			initial.renewAt = 0
 		}
 	}
@@ -139,7 +153,8 @@ func (i *Identity) GetUsableCredential() (*Credential, error) {
 func (i *Identity) IsRenewalDue() bool {
 	current, head, held := i.current.Load(), i.set.config.Trust.GetHead(), i.set.config.Revocations.GetList()
 	isDueAtHead := head != nil && (head.Seal.Time.Time().After(current.renewalTime) || head.Size > current.serial && head.Seal.Time.Time().Before(current.notBefore))
-	return i.set.env.Now() >= current.renewAt || isDueAtHead || held.IsSerialRevoked(current.serial) || held != nil && held.Bundle.IsRetired(current.root)
+	return i.set.env.Now() >= current.renewAt || isDueAtHead || held.IsSerialRevoked(current.serial) || held != nil &&
+		held.Bundle.HasRetired(&schema.CertificateTerms{Issuer: schema.Issuer{Root: current.root}, RSAIssuer: schema.RSAIssuer{Root: current.rsaRoot}, BundleVersion: current.serial})
 }
 
 // IsRenewalPending reports whether the Identity is due to replace credential, which may be nil, or has replaced it.
@@ -215,7 +230,7 @@ func (i *Identity) trackCertificate(next *snapshot, credential *Credential, now 
 		next.position = trust.GetPosition(&credential.Receipt.Head)
 	}
 	if root := i.set.SelectBundle(credential).FindIssuer(credential.Leaf); root != nil {
-		next.root = root.ID
+		next.root, next.rsaRoot = root.ID, root.RSAID
 	}
 	next.scheduleRenewal(i.set.env, credential.Leaf, now)
 }

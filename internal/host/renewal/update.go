@@ -12,7 +12,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/submit"
-	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -125,11 +124,7 @@ func (i *Identity) renewCertificate(done func(error)) {
 }
 
 func (i *Identity) issueWithoutEndpoint(scope *sched.Scope, publicKeyInfo []byte, done func(*Certificate, error)) {
-	operation := &schema.Issue{Name: i.config.Name, PublicKeyInfo: publicKeyInfo, AcceptsTerms: true, Lifetime: i.config.Lifetime}
-	if len(i.config.Aliases) > 0 {
-		operation.Options = &schema.EndpointOptions{Aliases: i.config.Aliases}
-	}
-	i.set.Issue(scope, submit.Request{Build: submit.Fixed(operation)}, done)
+	i.set.Issue(scope, submit.Request{Build: submit.Fixed(i.BuildIssue(publicKeyInfo))}, done)
 }
 
 // deliverCredential calls done when OnIssue has, or onIssueTimeout after the Identity or the host is closed.

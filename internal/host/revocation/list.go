@@ -23,6 +23,8 @@ type List struct {
 	Bundle *verify.Bundle
 
 	otherLists []*x509.RevocationList
+	// rsaLists may lack a root, or have an earlier CRL of it. It is never modified.
+	rsaLists map[schema.RSARootID]*x509.RevocationList
 	// cache is nil in a List that another package has built.
 	cache *listCache
 }
@@ -90,12 +92,17 @@ func (l *List) IsSerialRevoked(serial int64) bool {
 	return l != nil && l.getCache().index.Contains(serial)
 }
 
-// ListAll returns the CRL of every root of the list's bundle that has one, the extra roots included.
+// ListAll returns the CRL of every root of the list's bundle that has one: the extra roots included, and the RSA roots if it trusts them.
 func (l *List) ListAll() []*x509.RevocationList {
 	lists := l.listOwn()
 	for _, root := range l.Bundle.ExtraRoots {
 		if root.RevocationList != nil {
 			lists = append(lists, root.RevocationList)
+		}
+	}
+	for _, root := range l.Bundle.RSARoots {
+		if list := l.rsaLists[root.RSAID]; list != nil && l.Bundle.TrustsRSA {
+			lists = append(lists, list)
 		}
 	}
 	return lists
@@ -118,7 +125,7 @@ func IsIssuerRetired(l *List, leaf *x509.Certificate) bool {
 		return root.Status == schema.RootRetired
 	}
 	// A full bundle drops its oldest retired root. One that precedes leaf may not have its root yet.
-	return l.Bundle.Version > leaf.SerialNumber.Int64() && l.Bundle.IsRetired(0)
+	return l.Bundle.Version > leaf.SerialNumber.Int64() && (l.Bundle.IsRetired(0) || leaf.SignatureAlgorithm == x509.SHA256WithRSA)
 }
 
 // VerifyStored returns the List of the CRLs from an earlier run that a trusted root of bundle has signed.
@@ -136,7 +143,13 @@ func VerifyStored(bundle *verify.Bundle, lists []*x509.RevocationList) (*List, e
 	if signed == nil {
 		return nil, invalid.Errorf("no trusted root has signed the revocation list")
 	}
-	return newList(signed, nil, bundle), nil
+	rsaLists := map[schema.RSARootID]*x509.RevocationList{}
+	for _, root := range bundle.RSARoots {
+		if index := slices.IndexFunc(lists, func(list *x509.RevocationList) bool { return list.CheckSignatureFrom(root.Certificate) == nil }); index >= 0 {
+			rsaLists[root.RSAID] = lists[index]
+		}
+	}
+	return newList(signed, nil, bundle).withRSALists(rsaLists), nil
 }
 
 // verifyPublication verifies a reply to GetRevocationList whose first CRL is der.

@@ -19,6 +19,7 @@ import (
 	"github.com/lomafreight/septet/internal/host/read"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/schema"
 )
 
 // The wait for the first confirmed CRL ends after quorumTimeout, or confirmationTimeout after a sync or a
@@ -55,6 +56,8 @@ type Tracker struct {
 	certificateLifetime time.Duration
 	// bundleFetches holds the running fetches by the bundle version that they need.
 	bundleFetches map[int64]*env.SharedOperation
+	// rsaFetches is nil until FollowRSALists, and then holds the roots whose CRLs are being fetched.
+	rsaFetches map[schema.RSARootID]bool
 }
 
 // A snapshot is the state that other goroutines read. It is never modified.
@@ -103,13 +106,19 @@ func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
 }
 
 func (t *Tracker) setList(list *List) {
+	if held := t.GetList(); held != nil && len(held.rsaLists) > 0 {
+		list = list.withRSALists(held.rsaLists)
+	}
 	t.editSnapshot(func(next *snapshot) { next.list, next.receivedAt = list, t.env.Now() })
+	t.fetchMissingRSALists()
 }
 
 // Restore makes the host hold a result of VerifyStored, unless it has a newer list.
 func (t *Tracker) Restore(restored *List) {
 	if restored.getIndex() > t.GetList().getIndex() {
 		t.setList(restored)
+	} else if len(restored.rsaLists) > 0 {
+		t.editSnapshot(func(next *snapshot) { next.list = next.list.withRSALists(restored.rsaLists) })
 	}
 }
 

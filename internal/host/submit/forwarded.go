@@ -19,7 +19,7 @@ func VerifyForwarded(store *trust.Store, sentEpoch uint64, encoded []byte, reply
 	if needsCertificate && len(reply.Signed) == 0 { // The shares of a retired root are erased.
 		entry, _ := schema.ParseEntry(reply.Receipt.Entry)
 		logged, isCertificate := entry.(*schema.CertificateEntry)
-		needsCertificate = !isCertificate || store.GetBundle() == nil || !store.GetBundle().IsRetired(logged.Terms.Issuer.Root)
+		needsCertificate = !isCertificate || store.GetBundle() == nil || !store.GetBundle().HasRetired(&logged.Terms)
 	}
 	_, err = verifyCommit(store.GetChain(), Result{Request: request}, reply, needsCertificate)
 	return cmp.Or(err, store.CheckHeadEpoch(&reply.Receipt.Head, sentEpoch))

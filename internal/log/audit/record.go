@@ -27,7 +27,7 @@ const operationRevokeHostAndTokens = "RevokeHostAndTokens"
 // an outage. Its Expiry is the time of the previous seal, and its AgeSpan the step of the age.
 const operationTimeShift = "timeshift"
 
-const maxAliasesLength = schema.MaxAliases * (len(","+schema.AliasPrefix) + schema.MaxLabelLength)
+const maxAliasesLength = schema.MaxAliases*(len(","+schema.AliasPrefix)+schema.MaxLabelLength) + schema.MaxExtraNames*(len(","+schema.AliasPrefix)+schema.MaxDNSNameLength)
 
 // A Record describes one logged request.
 type Record struct {
@@ -58,7 +58,7 @@ type RecordDetails struct {
 
 // LeaseDetails holds the last fields of a Record.
 type LeaseDetails struct {
-	// Aliases holds those of a certificate or endpoint as a grant names them, separated by commas.
+	// Aliases holds those of a certificate or endpoint as a grant names them, then the extra names in the same form, separated by commas.
 	Aliases string `json:"aliases,omitempty"`
 	// AgeSpan is the log age for which an Issue or Register holds its lease. It is 0 in the index of earlier releases.
 	AgeSpan time.Duration `json:"-"`
@@ -82,11 +82,19 @@ func formatSignerKeys(request *schema.Request) string {
 	return strings.Join(keys, ",")
 }
 
-func joinAliases(options *schema.EndpointOptions) string {
-	if len(options.Get().Aliases) == 0 {
+func joinAliases(options *schema.EndpointOptions, extraNames ...string) string {
+	if len(options.Get().Aliases)+len(extraNames) == 0 {
 		return ""
 	}
-	return schema.AliasPrefix + strings.Join(options.Aliases, ","+schema.AliasPrefix)
+	return schema.AliasPrefix + strings.Join(slices.Concat(options.Get().Aliases, extraNames), ","+schema.AliasPrefix)
+}
+
+// ValidatePatterns is state.ValidatePatterns, but also accepts an extra name in the form of an alias.
+func ValidatePatterns(patterns []string) error {
+	return state.ValidatePatterns(slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool {
+		name, isAlias := strings.CutPrefix(pattern, schema.AliasPrefix)
+		return isAlias && strings.ContainsAny(name, ".:") && schema.ValidateExtraNames([]string{name}) == nil
+	}))
 }
 
 // isCoveredBy reports whether patterns cover the record's service, or name one of its aliases.
@@ -159,7 +167,7 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	}
 	switch o := request.Operation.(type) {
 	case *schema.Issue:
-		record.Address, record.Aliases, record.AgeSpan = o.Address, joinAliases(o.Options), a.getLongerLifetime(view)
+		record.Address, record.Aliases, record.AgeSpan = o.Address, joinAliases(o.Options, o.ExtraNames...), a.getLongerLifetime(view)
 	case *schema.Register:
 		record.Address, record.Aliases, record.AgeSpan = o.Address, joinAliases(o.Options), a.getLongerLifetime(view)
 		record.Expiry = record.Time.Add(record.AgeSpan)

@@ -37,7 +37,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
 	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{}, 35: &GetRevocationList{},
 	40: &RelayedSubmit{},
-	60: &GetGrant{}, 61: &GetFleetReport{},
+	60: &GetGrant{}, 61: &GetFleetReport{}, 62: &GetRSASignature{},
 
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{}, 138: &RunReply{},
@@ -45,7 +45,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	150: &RecoveriesReply{}, 151: &RecoveryStatus{}, 152: &RecoverySignature{}, 154: &EpochReply{},
 	160: &HeartbeatReply{}, 161: &RegistrationsReply{},
 	170: &SignedRefusal{}, 171: &Rejection{},
-	188: &GrantReply{},
+	188: &GrantReply{}, 189: &RSASignature{},
 })
 
 // A Frame is a message with the ID of its call. ID 0 refuses a frame that could not be decoded.

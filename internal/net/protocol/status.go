@@ -97,6 +97,8 @@ type Status struct {
 	// RootRotation is nil unless a rotation of the root is in progress.
 	RootRotation      *schema.RootRotation `json:"root_rotation,omitempty"`
 	DistributionPoint string               `json:"distribution_point,omitempty"`
+	// RSARoots omits the retired ones.
+	RSARoots []schema.RSARootReport `json:"rsa_roots,omitempty"`
 	// RelayName is the name that the caller may register, if it is a host that is granted to be a relay.
 	RelayName schema.InstanceName `json:"relay_name,omitzero"`
 }

@@ -150,6 +150,9 @@ func (f *Frontend) admitSubmission(s *submission, refusal, servingRefusal *schem
 	if refusal == nil && !s.IsControl() {
 		refusal = servingRefusal
 	}
+	if refusal == nil && s.usesRSA() {
+		refusal = f.reserveRSABacklog(s)
+	}
 	if refusal == nil {
 		refusal = f.chargeAuthor(s)
 	}

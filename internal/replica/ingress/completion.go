@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/signing"
 	"github.com/lomafreight/septet/internal/state"
@@ -42,6 +43,9 @@ type result struct {
 	signature *schema.Signature
 	// signingErr is set if signature is invalid, and only a receipt may answer the submission.
 	signingErr error
+	// rsaSignature takes the place of signature, which is then zero, for the certificate of rsaRoot.
+	rsaRoot      schema.RSARootID
+	rsaSignature []byte
 }
 
 func (s *submission) isCertificate() bool {
@@ -111,6 +115,10 @@ func (c *completion) flushWithHead(expectedSize int64) {
 	byIndex := map[int64][]*submission{}
 	for _, s := range added {
 		if !s.isCertificate() {
+			continue
+		}
+		if s.usesRSA() {
+			c.signWithRSA(s)
 			continue
 		}
 		byIndex[s.index] = append(byIndex[s.index], s)
@@ -210,6 +218,9 @@ func (c *completion) sendReplies() {
 // buildReply runs off the loop. The state can remember a request for longer than the log keeps its entry. Hashes are
 // never pruned, so the receipt of a change is then rebuilt from the request.
 func (c *completion) buildReply(s *submission) protocol.Message {
+	if s.usesRSA() {
+		return c.Signer.BuildRSAReply(rsaissuer.Target{Root: s.rsaRoot, Index: s.index}, s.head, s.rsaSignature)
+	}
 	if s.isCertificate() || s.index >= c.Ledger.Log.FirstIndex() {
 		return c.Signer.BuildReply(s.index, s.head, s.signature)
 	}
@@ -230,7 +241,7 @@ func (c *completion) buildUnsignedReply(s *submission, view *state.View) protoco
 	reply := c.Signer.BuildReply(s.index, s.head, nil)
 	if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
 		entry, _ := schema.ParseEntry(committed.Receipt.Entry) // An error leaves no certificate entry.
-		if logged, isCertificate := entry.(*schema.CertificateEntry); isCertificate && !view.IsRootTrusted(logged.Terms.Issuer.Root) {
+		if logged, isCertificate := entry.(*schema.CertificateEntry); isCertificate && !view.IsIssuerTrusted(&logged.Terms) {
 			return reply
 		}
 	}

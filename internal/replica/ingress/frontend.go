@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/keystore"
@@ -45,6 +46,8 @@ type Config struct {
 		BuildReply(index int64, head *schema.Head, signature *schema.Signature) protocol.Message
 		Sign(targets []issuer.Target, lane issuer.Lane, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
 		SignEarly(targets []issuer.Target)
+		SignRSA(target rsaissuer.Target, isUrgent bool, done func([]byte, error))
+		BuildRSAReply(target rsaissuer.Target, head *schema.Head, signature []byte) protocol.Message
 		SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error))
 	}
 	// GetRoundTrip returns the time within which a quorum answers, or zero.
@@ -67,6 +70,7 @@ type Frontend struct {
 	// submissions holds every unanswered request by the digest of its encoding.
 	submissions map[schema.Hash]*submission
 	backlog     backlog
+	rsaBacklog  fairshare.Budget[schema.PublicKey]
 
 	arrivals   admission.SharedQueue[*submission]
 	admitting  sched.DeferredCall
@@ -142,6 +146,8 @@ type submission struct {
 	tickets []*admission.Ticket[*submission]
 	// isReplay says that it was in the log before it entered the window, and is no failover.
 	isReplay bool
+	// isInRSABacklog is set from reserveRSABacklog to releaseRSABacklog.
+	isInRSABacklog bool
 
 	timing
 	inWindow, executed bool
@@ -216,11 +222,14 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 	delete(f.submissions, s.Digest)
 	now := f.Scheduler.Now()
 	f.releaseTickets(s, s.executed && !s.isReplay)
+	f.releaseRSABacklog(s)
 	if s.inWindow {
 		s.inWindow = false
 		f.windowRequests--
-		f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, f.getNetworkTime())
-		f.estimator.observeAnswer(now, s.forwardedAt)
+		if !s.usesRSA() { // Its time is that of its own queue.
+			f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, f.getNetworkTime())
+			f.estimator.observeAnswer(now, s.forwardedAt)
+		}
 		f.forwarding.Request(f.Scheduler, f.fillWindow)
 	}
 	switch reply := reply.(type) {

@@ -97,7 +97,7 @@ func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 	for position, digest := range batch.Digests {
 		if s := f.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
 			s.slot = batch.Slot
-			if !s.IsControl() && !s.executed && s.isCertificate() {
+			if !s.IsControl() && !s.executed && s.isCertificate() && !s.usesRSA() {
 				positions = append(positions, position)
 			}
 		}

@@ -35,6 +35,7 @@ type Keys struct {
 	// PeerAddresses are the members' last known addresses, from which a replica without data
 	// fetches the epoch chain.
 	PeerAddresses []string
+	RSAShares     []RSAShare
 }
 
 // A Learner records that the signing key may have signed votes which the replica has forgotten.
@@ -56,6 +57,7 @@ func (l *Learner) Wire(c *wire.Codec) {
 
 // Wire implements the stored encoding.
 func (k *Keys) Wire(c *wire.Codec) {
+	wire.MarkedList(c, &k.RSAShares, "\xff", func() { wire.List(c, &k.RSAShares, maxRSAShares) })
 	c.Version(1)
 	k.Identity.Wire(c)
 	c.Bytes((*[]byte)(&k.Signing), ed25519.PrivateKeySize)

@@ -123,7 +123,7 @@ func (n *Node) checkExtension(extended *verify.Chain) bool {
 func (n *Node) adoptChain() {
 	n.startup.observeChain()
 	if n.keys.Next != nil && n.chain.Latest().ByKey(schema.PublicKeyOf(n.keys.Next)) != nil {
-		if n.stopOnError(n.keys.CompleteRotation()) {
+		if n.signer.UpdateRSAShares(); n.stopOnError(n.keys.CompleteRotation()) {
 			return
 		}
 		n.logger.Info("rotated signing key", "key", schema.PublicKeyOf(n.keys.Signing))

@@ -67,6 +67,8 @@ func (n *Node) dispatchWithinGeneration(from *peers.Peer, message peermsg.Messag
 		return n.consensus.Receive(from.ID, message.Payload)
 	case *peermsg.Signing:
 		return n.signer.Receive(from.ID, message.Payload)
+	case *peermsg.RSASigning:
+		return n.signer.ReceiveRSA(from.ID, message.Payload)
 	case *peermsg.Freshness:
 		return n.names.Receive(from.ID, message.Payload)
 	case *peermsg.Liveness:

@@ -83,6 +83,7 @@ func (n *Node) Status() protocol.Status {
 		GroupsWithAbsentHosts: view.ListGroupsWithAbsentHosts(), RootRotation: view.RootRotation(), DistributionPoint: view.DistributionPoint(),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
+	status.RSARoots = n.reportRSARoots()
 	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines() || n.livenessV3.IsAdoptingDeadlines()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
@@ -201,4 +202,20 @@ func (n *Node) checkServing() *schema.Refusal {
 		return protocol.RefuseFor(unavailableRetryDelay, schema.Unavailable, "%s is %s and waits for %s", n.config.Name, phase, waitingFor)
 	}
 	return nil
+}
+
+func (n *Node) reportRSARoots() []schema.RSARootReport {
+	reports := n.committer.GetView().ReportRSARoots()
+	for i := range reports {
+		report := &reports[i]
+		if report.HasShare, report.Margin = n.keys.FindRSAShare(report.ID) != nil, -report.Threshold; report.HasShare {
+			report.Margin++
+		}
+		for _, other := range n.peers.List() {
+			if other.Channel != protocol.ChannelDown && slices.Contains(report.Holders, other.Name) {
+				report.Margin++
+			}
+		}
+	}
+	return reports
 }

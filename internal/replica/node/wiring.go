@@ -92,7 +92,7 @@ func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
 func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
 	n.signer.Init(signing.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer,
-		IsPromised: n.recovery.IsPromised, OnHeadSigned: n.publisher.ObserveSigned,
+		IsPromised: n.recovery.IsPromised, IsBusy: n.frontend.IsBusy, OnHeadSigned: n.publisher.ObserveSigned,
 	})
 	n.signer.RecordBatches(stored.Batches)
 	n.revocations.Init(signing.RevocationConfig{

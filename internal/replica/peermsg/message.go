@@ -24,7 +24,7 @@ type Message wire.Message
 var Messages = wire.NewUnion(map[uint8]Message{
 	1: &Hello{}, 2: &HelloReply{}, 3: &Announce{}, 4: &HeadUpdate{}, 5: &Cosign{},
 	6: &Forward{}, 7: &Watch{}, 50: &Bundle{}, 51: &BundleStored{}, 52: &CompactProposal{},
-	8: &Consensus{}, 9: &Signing{}, 10: &Freshness{}, 70: &LivenessV3{}, 71: &Liveness{},
+	8: &Consensus{}, 9: &Signing{}, 80: &RSASigning{}, 10: &Freshness{}, 70: &LivenessV3{}, 71: &Liveness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
 	17: &Published{}, 18: &Fragment{}, 19: &FetchStoredSnapshot{}, 20: &FetchEvidence{}, 21: &Evidence{},
 })
@@ -188,6 +188,12 @@ type Signing struct{ Payload []byte }
 
 // Wire implements wire.Message.
 func (m *Signing) Wire(c *wire.Codec) { c.Bytes(&m.Payload, maxPayloadLength) }
+
+// RSASigning carries a message of package rsaissuer.
+type RSASigning struct{ Payload []byte }
+
+// Wire implements wire.Message.
+func (m *RSASigning) Wire(c *wire.Codec) { c.Bytes(&m.Payload, maxPayloadLength) }
 
 // Liveness carries a message of package liveness.
 type Liveness struct{ Payload []byte }

@@ -32,6 +32,7 @@ const (
 	taskRenewal = iota
 	taskAuthority
 	taskCeremony
+	taskRSAShare
 	taskRotation
 	taskResharing
 	taskCount
@@ -135,7 +136,7 @@ func (r *Renewer) RunDueTasks() {
 	if r.StopOnError(r.markSuspectKey()) || now < r.busyUntil {
 		return
 	}
-	tasks := [taskCount]func() bool{r.renewTransport, r.publishAuthority, r.postCeremonyStep, r.rotateSigningKey, r.requestResharing}
+	tasks := [taskCount]func() bool{r.renewTransport, r.publishAuthority, r.postCeremonyStep, r.acknowledgeRSAShare, r.rotateSigningKey, r.requestResharing}
 	for task, submitIfDue := range tasks {
 		if r.unanswered[task] || now < r.notBefore[task] {
 			continue
@@ -251,6 +252,15 @@ func (r *Renewer) discardDroppedCeremony() {
 
 func (r *Renewer) postCeremonyStep() bool {
 	return r.ceremonyPayload != nil && r.MayAdvanceCeremony() && r.submitOperation(taskCeremony, &schema.KeyCeremony{Payload: r.ceremonyPayload}, nil, nil)
+}
+
+func (r *Renewer) acknowledgeRSAShare() bool {
+	for _, key := range r.Committer.GetView().ListRSAKeys() {
+		if self := r.Peers.GetSelf(); r.Peers.IsMember() && key.FindHolder(self) >= 0 && !slices.Contains(key.Acknowledged, self) && r.Keys.FindRSAShare(key.Issuer.Root) != nil {
+			return r.submitOperation(taskRSAShare, &schema.AcknowledgeRSAShare{Root: key.Issuer.Root}, nil, nil)
+		}
+	}
+	return false
 }
 
 // requestResharing has the cluster replace shares that this member has lost.

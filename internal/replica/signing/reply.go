@@ -2,6 +2,7 @@ package signing
 
 import (
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/schema"
@@ -20,6 +21,19 @@ func (s *Signer) BuildReply(index int64, head *schema.Head, signature *schema.Si
 			return RefuseLogged(index, err)
 		}
 		reply.Signed = pki.Assemble(tbs.Bytes, *signature)
+	}
+	return reply
+}
+
+// BuildRSAReply is BuildReply for the certificate of an RSA root.
+func (s *Signer) BuildRSAReply(target rsaissuer.Target, head *schema.Head, signature []byte) protocol.Message {
+	reply := s.BuildReply(target.Index, head, nil)
+	if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
+		tbs, err := s.deriveRSATBS(target, committed.Receipt.Entry)
+		if err != nil {
+			return RefuseLogged(target.Index, err)
+		}
+		committed.Signed = pki.AssembleRSA(tbs, signature)
 	}
 	return reply
 }

@@ -57,3 +57,10 @@ func (h *revocationHistory) findTBS(hash schema.Hash) []byte {
 	h.mutex.Unlock()
 	return list.JoinTBS()
 }
+
+// hasPublication reports whether findTBS has the lists with the CRL number index.
+func (h *revocationHistory) hasPublication(index int64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(h.lists, func(list executedList) bool { return list.publicationIndex == index })
+}

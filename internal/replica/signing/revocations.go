@@ -6,6 +6,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/publication"
@@ -54,11 +55,13 @@ type RevocationCache struct {
 	hasCaughtUp bool
 	waiters     publication.Waiters
 	version3    version3Patches
+	rsa         rsaLists
 }
 
 // Init must precede all other calls. stored is the result of GetLatest in an earlier run, or nil.
 func (r *RevocationCache) Init(config RevocationConfig, stored *ledger.SignedPublication) {
 	r.RevocationConfig = config
+	r.rsa = rsaLists{signatures: map[rsaissuer.Target][]byte{}, byName: map[string][]byte{}, signedIndexes: map[schema.RSARootID]int64{}, isSigning: map[schema.RSARootID]bool{}}
 	if stored == nil {
 		return
 	}
@@ -105,7 +108,7 @@ func (r *RevocationCache) FindList(name string) []byte {
 			return r.served.Lists[i]
 		}
 	}
-	return nil
+	return r.rsa.byName[name]
 }
 
 // mayHaveMissedPublication reports whether latest may have been replaced while the replica was down.
@@ -165,6 +168,7 @@ func (r *RevocationCache) ServeQuery(query protocol.RevocationListQuery, reply f
 // Refresh repeats a failed signature, and ends the calls that have waited too long.
 func (r *RevocationCache) Refresh() {
 	r.SignCommitted()
+	r.signLatestRSALists()
 	r.waiters.Answer(r.Scheduler.Now(), r.served, r.canAnswerWaiter)
 }
 

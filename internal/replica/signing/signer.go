@@ -8,6 +8,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/dkg"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/crypto/thresholdrsa"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -51,6 +52,8 @@ type Config struct {
 	Committer interface{ GetView() *state.View }
 	// IsPromised reports whether the replica has signed a recovery, and so releases no share.
 	IsPromised func() bool
+	// IsBusy reports whether other requests have a backlog, to which RSA signatures then yield.
+	IsBusy func() bool
 	// OnHeadSigned takes each head with a new origin signature, before the caller of SignHead does.
 	OnHeadSigned func(*schema.Head)
 }
@@ -67,10 +70,13 @@ type Signer struct {
 	holdsShares bool
 	history     revocationHistory
 	tbsCache    tbsCache
+	rsaSigner
 }
 
 // Init must precede all other calls.
-func (s *Signer) Init(config Config) { s.Config = config }
+func (s *Signer) Init(config Config) {
+	s.Config, s.rsaGroups = config, map[schema.RSARootID]*thresholdrsa.Group{}
+}
 
 // GetMemberID returns the ID under which the issuer signs, or zero.
 func (s *Signer) GetMemberID() schema.MemberID { return s.self }
@@ -86,7 +92,9 @@ func (s *Signer) Reconcile() {
 	if s.Peers.GetSelf() != 0 && s.Peers.GetSelf() != s.self {
 		s.EraseShares()
 		s.self, s.sharingID, s.holdsShares, s.issuer = s.Peers.GetSelf(), 0, false, s.newIssuer()
+		s.rsaIssuer = s.newRSAIssuer()
 	}
+	s.UpdateRSAShares()
 	active := s.Committer.GetView().Sharing()
 	if s.issuer == nil || active == nil || active.ID == s.sharingID {
 		return
@@ -172,7 +180,7 @@ func (s *Signer) loadMessage(origin string, target issuer.Target) (content issue
 // deriveTBS returns what a root's key signs for the log entry at index. It runs off the loop.
 func (s *Signer) deriveTBS(index int64, encoded []byte) (tbs issuer.Content, err error) {
 	view := s.Executor.GetView()
-	if cached, found := s.tbsCache.findCertificate(index, encoded); found {
+	if cached, found := s.tbsCache.findCertificate(index, encoded); found && cached.RSARoot == 0 {
 		return issuer.Content{Bytes: cached.TBS, Key: issuer.KeyID(view.GetKeyID(cached.Root)), IsControl: cached.IsControl}, nil
 	}
 	parsed, err := schema.ParseEntry(encoded)
@@ -182,6 +190,9 @@ func (s *Signer) deriveTBS(index int64, encoded []byte) (tbs issuer.Content, err
 	var logged schema.Issuance
 	switch entry := parsed.(type) {
 	case *schema.CertificateEntry:
+		if entry.Terms.RSAIssuer.Root != 0 {
+			return tbs, fmt.Errorf("an RSA root signs entry %d", index)
+		}
 		logged, tbs.IsControl = entry.Issuance, entry.Request.Operation.Priority() == schema.PriorityControl
 		tbs.Key = issuer.KeyID(view.GetKeyID(entry.Terms.Issuer.Root))
 		tbs.Bytes, err = view.Profile().EncodeCertificateTBS(index, entry)
@@ -254,6 +265,7 @@ func PredictStormSize(view *state.View) int {
 func (s *Signer) ObserveAppend() {
 	if s.issuer != nil {
 		s.issuer.ResumeTargets()
+		s.rsaIssuer.ResumeTasks()
 	}
 }
 

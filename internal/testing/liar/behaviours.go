@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
-	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 )
@@ -61,8 +60,8 @@ var behaviours = map[string]*behaviour{
 	"bad-cosignatures": {summary: "send invalid cosignatures, some of which ZIP-215 accepts", onSend: forMessage((*Liar).corruptCosignature)},
 	"no-attestations":  {summary: "withhold freshness attestations", onSend: forMessage(dropAttestation)},
 	"bad-attestations": {summary: "attest size 0, a huge size, or with a bad signature", onSend: forMessage((*Liar).corruptAttestation)},
-	"no-shares":        {summary: "give commitments and withhold signature shares", onSend: dropMessage[*issuer.SignResponse]},
-	"bad-shares":       {summary: "send invalid signature shares and false refusals", onSend: forMessage((*Liar).corruptShares)},
+	"no-shares":        {summary: "give commitments and withhold signature shares", onSend: (*Liar).withholdShares},
+	"bad-shares":       {summary: "send invalid signature shares and false refusals", onSend: (*Liar).corruptEitherShares},
 	"sign-unlogged":    {summary: "ask for shares for what is not a logged certificate, and reuse nonces", onSend: forMessage((*Liar).forgeSignRequest)},
 	"bad-dealing":      {summary: "deal shares that do not match the commitments", onSend: (*Liar).corruptDealing},
 	"no-ceremony":      {summary: "withhold every step of a key ceremony", onSend: (*Liar).withholdCeremonyStep},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/crypto/frost"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
@@ -154,4 +155,16 @@ func (l *Liar) forgeSignRequest(p *packet, request *issuer.SignRequest) bool {
 			ask(headAt(log.Size()))
 		},
 	)
+}
+
+func (l *Liar) withholdShares(p *packet) bool {
+	return dropMessage[*issuer.SignResponse](l, p) || dropMessage[*peermsg.RSASigning](l, p)
+}
+
+func (l *Liar) corruptEitherShares(p *packet) bool {
+	if message, isRSA := p.message.(*peermsg.RSASigning); isRSA {
+		message.Payload = rsaissuer.CorruptShare(message.Payload)
+		return true
+	}
+	return forMessage((*Liar).corruptShares)(l, p)
 }

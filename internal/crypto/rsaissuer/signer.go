@@ -1,0 +1,146 @@
+package rsaissuer
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/crypto/thresholdrsa"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// maxWorkers sign about 400 shares a second under a key of 2,048 bits.
+	maxWorkers = 2
+	// maxQueueLength bounds the tasks of one coordinator. It repeats those that are dropped.
+	maxQueueLength = 4 * MaxBacklog
+	// maxCachedShares lets the coordinators of a hedged request, or of a CRL, share one computation.
+	maxCachedShares = 4096
+)
+
+// A task is a peer's request.
+type task struct {
+	target   Target
+	isUrgent bool
+	// claim is nil unless the task is to prove a share.
+	claim    *proofRequest
+	deadline time.Duration
+}
+
+// A shareKey has the digest, since a recovery can give an index another entry.
+type shareKey struct {
+	root   schema.RSARootID
+	digest thresholdrsa.Digest
+}
+
+type signer struct {
+	queues      map[schema.MemberID][]task
+	lastServed  schema.MemberID
+	workerCount int
+	shares      map[shareKey][]byte
+}
+
+func (i *Issuer) enqueueTask(from schema.MemberID, added task) {
+	queue := i.queues[from]
+	added.deadline = i.Scheduler.Now() + Timeout
+	switch {
+	case len(queue) >= maxQueueLength && !added.isUrgent, len(queue) >= 2*maxQueueLength:
+	case slices.ContainsFunc(queue, func(other task) bool { return other.target == added.target }):
+	case added.isUrgent:
+		i.queues[from] = slices.Insert(queue, 0, added)
+	default:
+		i.queues[from] = append(queue, added)
+	}
+	i.ResumeTasks()
+}
+
+// ResumeTasks must be called when the log has grown.
+func (i *Issuer) ResumeTasks() {
+	for i.workerCount == 0 || i.workerCount < maxWorkers && !i.IsBusy() {
+		from, next, found := i.takeTask()
+		if !found {
+			return
+		}
+		if key := i.FindKey(next.target.Root); key != nil && key.Share != nil {
+			i.workerCount++
+			i.runTask(from, key, next, func() {
+				i.workerCount--
+				i.ResumeTasks()
+			})
+		}
+	}
+}
+
+// takeTask returns the first available task of the peer that follows the one last served.
+func (i *Issuer) takeTask() (from schema.MemberID, next task, found bool) {
+	if len(i.queues) == 0 {
+		return 0, next, false
+	}
+	peers := listSortedKeys(i.queues)
+	first, _ := slices.BinarySearch(peers, i.lastServed+1)
+	for _, peer := range slices.Concat(peers[first:], peers[:first]) {
+		queue := slices.DeleteFunc(i.queues[peer], func(queued task) bool { return queued.deadline < i.Scheduler.Now() })
+		index := slices.IndexFunc(queue, func(queued task) bool { return queued.claim != nil || i.IsAvailable(queued.target.Index) })
+		if index >= 0 {
+			from, next, found, i.lastServed = peer, queue[index], true, peer
+			queue = slices.Delete(queue, index, index+1)
+		}
+		if i.queues[peer] = queue; len(queue) == 0 {
+			delete(i.queues, peer)
+		}
+		if found {
+			break
+		}
+	}
+	return from, next, found
+}
+
+func (i *Issuer) runTask(from schema.MemberID, key *Key, next task, done func()) {
+	if next.claim != nil {
+		i.proveShare(from, key, next.claim, done)
+		return
+	}
+	cacheKey := shareKey{root: next.target.Root}
+	var err error
+	i.Scheduler.Go(sched.Bulk, func() { cacheKey.digest, err = i.LoadDigest(next.target) }, func() {
+		share := i.shares[cacheKey]
+		reply := func() {
+			if err == nil && i.IsAvailable(next.target.Index) {
+				i.sendMessage(from, &shareReply{next.target, share})
+			}
+			done()
+		}
+		if err != nil || share != nil {
+			reply()
+			return
+		}
+		i.Scheduler.Go(sched.Bulk, func() { share = key.SignShare(key.Share, cacheKey.digest) }, func() {
+			if len(i.shares) == maxCachedShares {
+				clear(i.shares)
+			}
+			i.shares[cacheKey] = share
+			reply()
+		})
+	})
+}
+
+// proveShare answers only a peer that already has the right share, so it signs nothing.
+func (i *Issuer) proveShare(from schema.MemberID, key *Key, claim *proofRequest, done func()) {
+	nonce := make([]byte, thresholdrsa.MaxProofLength)
+	_, err := io.ReadFull(i.Random, nonce)
+	var proof []byte
+	i.Scheduler.Go(sched.Bulk, func() {
+		defer clear(nonce)
+		if err == nil && subtle.ConstantTimeCompare(key.SignShare(key.Share, claim.Digest), claim.Share) == 1 {
+			proof, _ = key.ProveShare(bytes.NewReader(nonce), slices.Index(key.Holders, i.Self), key.Share, claim.Digest, claim.Share) // The nonce is long enough.
+		}
+	}, func() {
+		if proof != nil {
+			i.sendMessage(from, &proofReply{claim.Digest, proof})
+		}
+		done()
+	})
+}

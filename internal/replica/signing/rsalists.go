@@ -1,0 +1,95 @@
+package signing
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/crypto/pki"
+	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// maxRSASignatures bounds the cache of signatures on CRLs, and maxRSAWaiters the calls that wait for one.
+const maxRSASignatures, maxRSAWaiters = 256, 1 << 14
+
+// rsaLists holds the CRLs of RSA roots. They are signed apart from a publication, which so needs no RSA share.
+type rsaLists struct {
+	signatures  map[rsaissuer.Target][]byte
+	waiterCount int
+	// byName has the latest DER CRL of each root, by its name below a distribution point.
+	byName map[string][]byte
+	// signedIndexes has the CRL number of each, and isSigning the roots whose next is being signed.
+	signedIndexes map[schema.RSARootID]int64
+	isSigning     map[schema.RSARootID]bool
+}
+
+// ServeRSASignature either returns a refusal or arranges for reply to be called.
+func (r *RevocationCache) ServeRSASignature(call *protocol.GetRSASignature, reply func(protocol.Message)) *schema.Refusal {
+	target := rsaissuer.Target{Root: call.Root, Index: call.ListIndex}
+	switch {
+	case !r.IsResumed() || call.ListIndex >= r.Committer.GetView().LogSize() || !r.Signer.history.hasPublication(call.ListIndex):
+		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s has no revocation list with index %d", r.Name, call.ListIndex)
+	case r.rsa.waiterCount == maxRSAWaiters:
+		return protocol.RefuseFor(time.Second, schema.Overloaded, "%d calls wait for an RSA signature", maxRSAWaiters)
+	}
+	r.rsa.waiterCount++
+	r.signRSAList(target, func(signature []byte, err error) {
+		if r.rsa.waiterCount--; err != nil {
+			reply(RefuseLogged(call.ListIndex, err))
+		} else {
+			reply(&protocol.RSASignature{Signature: signature})
+		}
+	})
+	return nil
+}
+
+func (r *RevocationCache) signRSAList(target rsaissuer.Target, done func([]byte, error)) {
+	if signature := r.rsa.signatures[target]; signature != nil {
+		done(signature, nil)
+		return
+	}
+	r.Signer.SignRSA(target, target.Index >= r.served.GetIndex(), func(signature []byte, err error) {
+		if len(r.rsa.signatures) == maxRSASignatures {
+			maps.DeleteFunc(r.rsa.signatures, func(cached rsaissuer.Target, _ []byte) bool { return cached.Index != r.rsa.signedIndexes[cached.Root] })
+		}
+		if err == nil {
+			r.rsa.signatures[target] = signature
+		}
+		done(signature, err)
+	})
+}
+
+// signLatestRSALists has the served publication signed before a client asks, so that it can be read without a quorum.
+func (r *RevocationCache) signLatestRSALists() {
+	view, latest := r.Committer.GetView(), r.latest
+	maps.DeleteFunc(r.rsa.signedIndexes, func(root schema.RSARootID, _ int64) bool {
+		if view.FindRSAKey(root) == nil {
+			delete(r.rsa.byName, root.FormatRevocationListName())
+		}
+		return view.FindRSAKey(root) == nil
+	})
+	for _, key := range view.ListRSAKeys() {
+		root := key.Issuer.Root
+		if latest == nil || key.Issuer.Name == "" || r.rsa.isSigning[root] || r.rsa.signedIndexes[root] == latest.Index || !r.Signer.history.hasPublication(latest.Index) || !r.HasQuorum() {
+			continue
+		}
+		r.rsa.isSigning[root] = true
+		r.signRSAList(rsaissuer.Target{Root: root, Index: latest.Index}, func(signature []byte, err error) {
+			if err != nil {
+				r.Logger.Warn("cannot sign the revocation list of an RSA root", "root", root, "error", err)
+				r.Scheduler.After(time.Second, func() { delete(r.rsa.isSigning, root) })
+				return
+			}
+			var der []byte
+			r.Scheduler.Go(sched.Bulk, func() {
+				tbs, _ := pki.DeriveRSARevocationListTBS(latest.Lists[0].JoinTBS(), &key.Issuer) // It has just been signed.
+				der = pki.AssembleRSA(tbs, signature)
+			}, func() {
+				delete(r.rsa.isSigning, root)
+				r.rsa.byName[root.FormatRevocationListName()], r.rsa.signedIndexes[root] = der, latest.Index
+			})
+		})
+	}
+}
