@@ -167,6 +167,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [One deterministic core for every host](host-core.md)
 - [One reconciler keeps a process's endpoints](host-reconciler.md)
 - [A Kubernetes controller that is one host with one process](kubernetes-controller.md)
+- [The Kubernetes controller's memory and latency](kubernetes-performance.md)
 - [A registry of instances](instance-registry.md)
 - [The agent refuses where it guessed](agent-refusals.md)
 - [What the agent has created, it creates again](agent-resources.md)
