@@ -59,6 +59,7 @@ func addClusterFlags(command *cobra.Command, options *sites.ClusterOptions) {
 	flags.StringSliceVar(&options.FaultyReplicas, "faulty", []string{"r1", "r2"}, "`names` of the replicas that have the fault")
 	flags.StringSliceVar(&options.RelayFaults, "relay-fault", options.RelayFaults, sites.FaultKill+", "+sites.FaultPause+", or behaviours of the lying-relay command, by `name`")
 	flags.IntVar(&options.FaultyRelayCount, "faulty-relays", options.FaultyRelayCount, "number of relays that have the relay fault")
+	flags.BoolVar(&options.HasRSARoot, "rsa-issuer", false, "create an RSA root first")
 	flags.IntVar(&options.BasePort, "base-port", 23000, "first of the cluster's 100 loopback ports")
 	flags.StringVar(&options.Directory, "dir", "", "new `directory` to keep the cluster and its logs in (default: temporary)")
 }

@@ -101,6 +101,7 @@ The exit status is 1 if the storm could not start, a request failed or an answer
 	flags.IntVar(&options.HostCount, "hosts", 10, "number of hosts")
 	flags.Float64Var(&options.Rate, "rate", 0, "requests a second (default: all at once)")
 	flags.StringVar(&options.KeyType, "key-type", config.KeyTypes[0], "leaf key type: "+strings.Join(config.KeyTypes, ", ")+"; instances share 64 RSA keys")
+	flags.StringVar((*string)(&options.Issuer), "issuer", "", "`issuer` of the certificates: frost, which is the default, or rsa")
 	flags.DurationVar(&options.Timeout, "timeout", 15*time.Minute, "time after its scheduled start at which a request fails")
 	flags.StringVar(&options.Datacenter, "datacenter", "", "datacenter of this process's hosts (default: spread like the replicas)")
 	flags.Float64Var(&options.LookupRate, "lookups-per-second", 0, "rate of Zipf lookups while requests are outstanding")

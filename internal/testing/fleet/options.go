@@ -32,6 +32,8 @@ type Options struct {
 	// Rate is in requests a second. If it is 0, all requests start at once.
 	Rate    float64
 	KeyType string
+	// Issuer, unless empty, signs the certificates.
+	Issuer schema.IssuerKind
 	// Timeout bounds each request, from its scheduled start.
 	Timeout time.Duration
 	// Datacenter is that of this shard's hosts. If empty, hosts are spread like the replicas.

@@ -33,6 +33,7 @@ const (
 type plan struct {
 	runID     string
 	hostCount int
+	issuer    schema.IssuerKind
 	// serviceStarts[s] is the first instance of service s, and the last element is the instance count.
 	serviceStarts []int
 	serviceNames  []string

@@ -130,6 +130,9 @@ func (s *storm) createToken(ctx context.Context, admin *blocking.Client) (*clien
 		Services: []string{s.plan.getPrefix() + "*"}, Networks: []string{endpointNetwork},
 		MaxInstances: instancesPerHost, OperationsPerMinute: min(60*instancesPerHost, math.MaxInt32),
 	}}
+	if s.Issuer != "" {
+		group.Grant.Issuers = []string{string(s.Issuer)}
+	}
 	return CreateGroupToken(ctx, admin, s.AdminKeys, s.HostCount, group)
 }
 

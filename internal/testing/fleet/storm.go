@@ -80,7 +80,9 @@ func RunStorm(ctx context.Context, options Options) (*Report, error) {
 func drawRunID() string { return strings.ToLower(rand.Text()[:8]) }
 
 func newStorm(options Options) *storm {
-	return &storm{Options: options, plan: newPlan(options.RunID, options.InstanceCount, options.HostCount)}
+	s := &storm{Options: options, plan: newPlan(options.RunID, options.InstanceCount, options.HostCount)}
+	s.plan.issuer = options.Issuer
+	return s
 }
 
 func (s *storm) prepareLookups(ctx context.Context) (lookupLoad, error) {
@@ -216,7 +218,7 @@ func (s *storm) issueAll(ctx context.Context, lookups lookupLoad) []Outcome {
 
 // issueCertificate relies on the client for the certificate's signature and receipt, and checks its name.
 func (p *plan) issueCertificate(ctx context.Context, cluster *blocking.Client, instance int, address string, key crypto.PublicKey) (*client.Certificate, error) {
-	request := blocking.IssueRequest{Name: p.getName(instance), PublicKey: key, Address: address}
+	request := blocking.IssueRequest{Name: p.getName(instance), PublicKey: key, Address: address, Issuer: p.issuer}
 	certificate, err := cluster.Issue(ctx, request)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,7 @@ type ClusterOptions struct {
 	// MegabytesPerSecond, unless 0, limits what each replica sends on all its connections together.
 	MegabytesPerSecond float64
 	RelayCount         int
+	HasRSARoot         bool
 	// Faults is one of the Fault constants or behaviours of package liar. It applies to the members named in FaultyReplicas.
 	Faults, FaultyReplicas []string
 	// RelayFaults is FaultKill, FaultPause or behaviours of package relayliar. It applies to the last FaultyRelayCount relays.
@@ -153,7 +155,10 @@ func StartCluster(ctx context.Context, options ClusterOptions) (_ *Cluster, err 
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := c.Start(ctx); err != nil {
+	if err = c.Start(ctx); err == nil && options.HasRSARoot {
+		err = c.CreateRSARoot(ctx, io.Discard)
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
