@@ -55,6 +55,19 @@ The server's column includes the move of the tries into an arena.
 **The interval.** A delta grows with the logarithm of the changes, and a third of a host's cost is its connection. So a relay with 1,000 resolvers asks for 1.1 s. A change's p99 was 34 ms above the interval in a small run, which leaves
 room within 1.5 s for a relay's move to another replica.
 
+## On real processes
+
+`septet-fleet large --dedicated-relay churn`, one run each. The figure includes the relay's connections, heartbeats, requests and mirror.
+
+| Fleet | Interval | Hosts per relay core | Change p99 | Refused |
+|---|---|---|---|---|
+| 100,000 hosts, 1,000,000 instances and 2,000 resolvers, which saturated the 32 cores; the generator lagged | 0.8 s | 1,842 | 2.0 s | 0 of 816,100 |
+| 3,000 hosts, 200,000 instances and 1,500 resolvers, so a fifth of the churn; a shared machine | 1.1 s | 3,192 | 1.22 s | 0 of 455,800 |
+| The same, with two replicas and a relay paused | 1.1 s | 3,314 | 1.34 s | 0 of 457,770 |
+
+In the first, the encoder was 62% of the relay's profile. **The goal of 2,500 is not shown to be met at the full churn**: that run precedes the longer interval, which should give about 2,250 there.
+The encoder's profile is now flat, so the next gain would need samples that move less.
+
 ## Wrong guesses
 
 - **The encoder waits for memory.** 40% of its profile was loads, but prefetching cost as much as it saved, twice. On these processors a visit is about 200 cycles, mostly instructions and mispredicted branches.
