@@ -33,3 +33,15 @@ Hedges cost a replica about 0.2 of a core at this rate.
   At 1,800 a second through six relays, the healthy p99 of each quarter second fell from 240 to 310 to about 170.
 - A caller that also syncs left at most 32 requests unacknowledged, or 450 a second at 70 ms. A relay whose local replicas had failed fell behind. It now gets 32 for each 10 ms of its least round trip.
 - An account's limit now triples in a round trip, where it doubled. Each round costs a burst 200 ms at this distance.
+
+## With real processes
+
+`septet-fleet sites --round-trip 70ms --relays 9 -- --rate 1500 --hosts 3000` on an idle 32-core machine, one run each, without lookups. Times are in ms.
+
+| Fault | Seconds | p50 | p99 | p99.9 | Slowest | Longest stall |
+|---|---|---|---|---|---|---|
+| None | 10 | 163 | 248 | 321 | 357 | 190 |
+| The leader and its successor are paused after 5 s | 40 | 193 | 365 | 730 | 863 | 302 |
+| Both replicas of a site discard requests and withhold shares after 3 s | 15 | 167 | 235 | 319 | 326 | 203 |
+
+One view change delays about 0.4 s of requests beyond 400 ms, so a run much shorter than 40 s has it in its p99: 772 in 15 s, on a busy machine.

@@ -33,3 +33,9 @@ Control requests and those of unenrolled keys are checked at once, since their q
 | Callers send their deadline | It needs an estimate of the time in the window, and a relay must pass it on. The first cancellation says the same. |
 | Newest first always | Without overload it only lengthens the slowest requests, and gives up the [sweep](backlog-sweep.md). |
 | Drop before parsing | A removal must not be dropped. |
+
+## Result
+
+`tools/fleet/measure-hosts h10` on an idle machine, one run: 87% of 48,000 commits reached a caller, and a quiet host's p99 was 3.8 s. The goals of 90% and 2 s are missed.
+A target of 0.6 s for the window's base, in place of 1.5, gave 84% against 72% and the same 4.7 s, in one pair of runs whose generators were starved. That decides nothing, and it was not taken.
+A quiet host's request cannot overtake those that are already forwarded, so the next step is priority in the leader's pool and in execution.

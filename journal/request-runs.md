@@ -15,6 +15,21 @@ A relay's batch of many hosts' requests needs the same savings as a dense host's
 
 A receipt in a reply omits its head if that is the previous one's, and the end of its proof that equals the previous one's.
 
+## Results
+
+160,000 certificates from 1,000 hosts on an idle 32-core machine, alternately. The other build is the same commit with the hosts' packer turned off.
+
+| | Without runs | With runs |
+|---|---|---|
+| Seconds | 6.83, 5.67, 5.88 | 5.41, 5.92, 5.13 |
+| µs per certificate and replica | 120, 95, 101 | 92, 102, 89 |
+| µs per certificate and client | 341, 281, 301 | 278, 296, 268 |
+
+The medians gain about a tenth, but the ranges overlap. I expected more: the estimates were 3 µs for the event loop, 3 for request checks and 4 for the transport. Profiles on a busy machine show
+11 to 12, 4 to 9 and 3, from 16, 18 and 7. A run ends at the socket: the queues, the leader's pool and the batches still hold single requests.
+The rest of the loop is spread over three hashes, six map lookups and one trie lookup for each request, and the leader's loop takes about half as much again.
+Skipping the leader's lookup for a request that it has not seen would save about 3 µs there. It was not built, since it admits duplicates after a view change.
+
 ## Signatures
 
 A host signed its first eight concurrent requests alone, so a small host that starts ten instances made every replica check nine signatures. The certificate
