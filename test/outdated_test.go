@@ -18,13 +18,16 @@ import (
 
 // getChainAsVersion3 sends GetChain like a program that implements state version 3, and so offers no version.
 func getChainAsVersion3(t *testing.T, address string) (protocol.Message, error) {
+	return callWithoutVersion(t, address, encodeCall(&protocol.GetChain{}))
+}
+
+func callWithoutVersion(t *testing.T, address string, call []byte) (protocol.Message, error) {
 	dialer := tls.Dialer{Config: &tls.Config{NextProtos: []string{"septet-client/1"}, InsecureSkipVerify: true}}
 	conn, err := dialer.DialContext(harness.NewContext(t), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	call := encodeCall(&protocol.GetChain{})
 	_, err = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(call))), call...))
 	var length uint32
 	if err := errors.Join(err, binary.Read(conn, binary.BigEndian, &length)); err != nil {
@@ -57,6 +60,13 @@ func TestStateVersion4RefusesEarlierPrograms(t *testing.T) {
 		_, isServed := reply.(*protocol.ChainReply)
 		return isServed
 	})
+	for _, address := range []string{cluster.ReplicaAddress(1), cluster.Address(relayPortOffset)} {
+		const callIDAndTagLength = 9 // The first release's call for the CRL has no field.
+		reply, err := callWithoutVersion(t, address, encodeCall(&protocol.GetRevocationListV3{})[:callIDAndTagLength])
+		if refused, isRefused := reply.(*protocol.Refused); !isRefused || !strings.Contains(refused.Reason, "docs/upgrade.md") {
+			t.Errorf("%s answers a call of the first release with %+v and the error %v, expected a refusal that names the upgrade", address, reply, err)
+		}
+	}
 	harness.WaitUntil(t, "the version is raised", func() error { return cluster.RunSeptet("parameters", "set", "--state-version=4").Match(0) })
 	waitForReplies("names the upgrade", func(reply protocol.Message) bool {
 		refused, isRefused := reply.(*protocol.Refused)

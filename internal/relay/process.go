@@ -25,7 +25,6 @@ import (
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
-	"github.com/lomafreight/septet/schema"
 )
 
 // firstContactTimeout is how often a relay without an epoch chain logs why it has none.
@@ -162,7 +161,7 @@ func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
 		OnFrame: func(payload []byte) {
 			var frame protocol.Frame
 			if err := wire.Unmarshal(payload, &frame); err != nil {
-				refused := &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", err)}
+				refused := &protocol.Refused{Refusal: *protocol.RefuseUndecodable(err)}
 				_ = conn.Send(wire.Marshal(&protocol.Frame{CallID: frame.CallID, Message: refused})) // A failure closes conn.
 				return
 			}

@@ -7,7 +7,6 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/ingress"
-	"github.com/lomafreight/septet/schema"
 )
 
 // A clientConnection carries the calls of one connection to its Session, and the replies back.
@@ -94,7 +93,7 @@ func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
 	}
 	refusal := c.conn.CheckStateVersion(c.network.node.CommittedView().Seal().StateVersion)
 	if refusal == nil && decodeErr != nil {
-		refusal = schema.Refuse(schema.Malformed, "%v", decodeErr)
+		refusal = protocol.RefuseUndecodable(decodeErr)
 	}
 	if refusal != nil {
 		c.sendReply(protocol.Frame{CallID: call.CallID, Message: &protocol.Refused{Refusal: *refusal}})

@@ -65,6 +65,11 @@ type Refused struct {
 	schema.Refusal
 }
 
+// RefuseUndecodable returns the refusal of a frame that has caused err.
+func RefuseUndecodable(err error) *schema.Refusal {
+	return schema.Refuse(schema.Malformed, "%v; if this program is of another release than the server, upgrade the older one (docs/upgrade.md)", err)
+}
+
 // GetChain asks for the epoch chain and the latest head. It needs neither enrolment nor a quorum.
 type GetChain struct {
 	WithGenesis bool
