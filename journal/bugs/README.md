@@ -352,6 +352,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A lagging replica helped to reject a valid read](client/outcomes-lagging-replica-rejects-read.md)
 - [After a recovery with a loss, one call committed twice](client/outcomes-loss-repeats-committed-call.md)
 - [The agent held back a renewed certificate while the written one expired](client/renewal-withheld-past-expiry.md)
+- [Relays that replayed old heads made every request expire](client/relays-old-heads-expire-requests.md)
 - [`request submit` reports no quorum for an operator's request that is valid for over an hour](client/request-operator-validity-no-quorum.md)
 - [After a partition a new call failed at once with an unknown outcome](client/requests-call-fails-after-partition.md)
 - [WaitForCredential deadlocked in OnIssue](client/requests-wait-in-onissue.md)

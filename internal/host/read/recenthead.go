@@ -48,11 +48,15 @@ func (r *Reader) GetRecentHead(scope *sched.Scope, done func(*schema.Head, error
 
 func (r *Reader) sampleAge() *ageSample { return &ageSample{r.trust.GetHead().Seal.Age, r.env.Now()} }
 
-// checkHeadIsRecent returns errOldHead if the head may have used up half of the validity. Only a host without a reference consults the wall clock.
+func (r *Reader) matchesWallClock() bool {
+	return r.env.WallTime().Sub(r.trust.GetHead().Seal.Time.Time()).Abs() <= r.validity/8
+}
+
+// checkHeadIsRecent returns errOldHead if the head may have used up half of the validity. It consults the wall clock only without a reference.
 func (r *Reader) checkHeadIsRecent() error {
 	h, sample := &r.headCheck, r.sampleAge()
 	if h.reference == nil {
-		if r.env.WallTime().Sub(r.trust.GetHead().Seal.Time.Time()).Abs() > r.validity/8 {
+		if !r.matchesWallClock() {
 			return errOldHead
 		}
 		h.reference = sample
@@ -68,41 +72,72 @@ func (r *Reader) checkHeadIsRecent() error {
 	return nil
 }
 
-// recordFetch follows a fetch that has found no recent head, and reports whether the held one becomes the reference.
-// Unless isConfirmed by f+1 members, it must have kept pace since an earlier fetch: the host may reach only one replica.
-func (r *Reader) recordFetch(isConfirmed bool) bool {
-	h, sample := &r.headCheck, r.sampleAge()
-	isAdvancing := h.unconfirmed != nil && sample.age > h.unconfirmed.age && h.unconfirmed.measureLag(sample) <= r.validity/2
-	if isConfirmed || isAdvancing {
-		h.reference, h.unconfirmed = sample, nil
-		return true
-	}
-	h.unconfirmed = sample
-	return false
+// isHeadAdvancing reports whether the head has kept pace with the clock since the last fetch that found no recent one.
+func (r *Reader) isHeadAdvancing() bool {
+	earlier, sample := r.headCheck.unconfirmed, r.sampleAge()
+	return earlier != nil && sample.age > earlier.age && earlier.measureLag(sample) <= r.validity/2
 }
 
-// checkHeadIsAdvancing is checkHeadIsRecent, and also accepts a head that has kept pace since the last reply. After an outage
-// the log's age lags on every host, and they must not all ask f+1 members.
-func (r *Reader) checkHeadIsAdvancing() error {
-	if err := r.checkHeadIsRecent(); err != nil && !r.recordFetch(false) {
+// recordFetch follows a fetch that has found no recent head. It makes the held one the reference if isAccepted is set.
+func (r *Reader) recordFetch(isAccepted bool) {
+	if h := &r.headCheck; isAccepted {
+		h.reference, h.unconfirmed = r.sampleAge(), nil
+	} else {
+		h.unconfirmed = r.sampleAge()
+	}
+}
+
+// fetchHeadFromMembers accepts a head that f+1 members cannot improve, or else an advancing one: the host may reach only one replica.
+func (r *Reader) fetchHeadFromMembers(done func(error)) {
+	scope := r.env.Lifetime.WithTimeout(memberTimeout)
+	r.fetchChain(scope, peers.Options{}, r.checkHeadIsRecent, func(err error) {
+		if scope.Close(); err != nil {
+			isAccepted := peers.IsRejected(err, errOldHead.Code) || r.isHeadAdvancing()
+			if r.recordFetch(isAccepted); isAccepted {
+				err = nil
+			}
+		}
+		done(err)
+	})
+}
+
+// fetchHeadViaRelays accepts an advancing head that matches the wall clock. After an outage the log's age lags on every host, and they
+// must not all ask f+1 members. Relays can replay old heads at any pace, so the members decide about any other advancing head.
+func (r *Reader) fetchHeadViaRelays(caller *sched.Scope, done func(error)) {
+	checkHead := func() error {
+		err := r.checkHeadIsRecent()
+		if err == nil || r.isHeadAdvancing() {
+			return nil
+		}
+		r.recordFetch(false)
 		return err
 	}
-	return nil
+	scope := r.newRelayedFetchScope(caller)
+	r.fetchChain(scope, peers.Options{Route: peers.ViaRelays, WaitsAtRelays: true}, checkHead, func(err error) {
+		switch scope.Close(); {
+		case err != nil && !peers.IsRejected(err, errOldHead.Code):
+			done(err)
+		case r.checkHeadIsRecent() == nil:
+			done(nil)
+		case err != nil || r.matchesWallClock():
+			r.recordFetch(true)
+			done(nil)
+		default:
+			r.fetchHeadFromMembers(done)
+		}
+	})
 }
 
-// newFetchScope bounds a shared fetch. One through relays reaches the replicas only after a long wait, or in time for the deadline of caller.
-func (r *Reader) newFetchScope(caller *sched.Scope) *sched.Scope {
-	switch remaining, _ := caller.GetRemainingTime(); {
-	case !r.peers.HasRelays():
-		return r.env.Lifetime.WithTimeout(memberTimeout)
-	case caller.IsDeadlineFinal():
-		timeout := min(relayedFetchTimeout, max(remaining/2, memberTimeout))
-		scope := r.env.Lifetime.WithExpectedTimeout(timeout)
-		scope.After(timeout, func() { scope.Cancel(context.DeadlineExceeded) })
-		return scope
-	default:
+// newRelayedFetchScope bounds a shared fetch, which reaches the replicas only after a long wait, or in time for the deadline of caller.
+func (r *Reader) newRelayedFetchScope(caller *sched.Scope) *sched.Scope {
+	if !caller.IsDeadlineFinal() {
 		return r.env.Lifetime.WithTimeout(relayedFetchTimeout)
 	}
+	remaining, _ := caller.GetRemainingTime()
+	timeout := min(relayedFetchTimeout, max(remaining/2, memberTimeout))
+	scope := r.env.Lifetime.WithExpectedTimeout(timeout)
+	scope.After(timeout, func() { scope.Cancel(context.DeadlineExceeded) })
+	return scope
 }
 
 // replaceOldHead returns the host's head once it may date a request.
@@ -112,16 +147,11 @@ func (r *Reader) replaceOldHead(scope *sched.Scope, startedAt time.Duration, don
 		return
 	}
 	r.headCheck.fetch.Join(scope, func(done func(error)) {
-		fetchScope, check := r.newFetchScope(scope), r.checkHeadIsRecent
 		if r.peers.HasRelays() {
-			check = r.checkHeadIsAdvancing
+			r.fetchHeadViaRelays(scope, done)
+		} else {
+			r.fetchHeadFromMembers(done)
 		}
-		r.fetchChain(fetchScope, peers.Options{Route: peers.ViaRelays, WaitsAtRelays: true}, check, func(err error) {
-			if fetchScope.Close(); err != nil && r.recordFetch(peers.IsRejected(err, errOldHead.Code)) {
-				err = nil
-			}
-			done(err)
-		})
 	}, func(err error) {
 		if errors.Is(err, context.DeadlineExceeded) {
 			r.replaceOldHead(scope, startedAt, done)

@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/relay"
 	"github.com/lomafreight/septet/internal/testing/liar/relayliar"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -25,6 +26,8 @@ type Relay struct {
 	Core   *relay.Core
 	// DialCount counts the connections that hosts have opened to it.
 	DialCount int
+	// FilterReply, unless nil, replaces each reply before the behaviours get it. A nil result drops the reply.
+	FilterReply func(call, reply protocol.Message) protocol.Message
 
 	cluster    *Cluster
 	key        ed25519.PrivateKey
@@ -73,10 +76,24 @@ func (r *Relay) Start() {
 	r.Client.Site, r.liar = r.Site, relayliar.New(r.Client.Host, nil)
 	r.Lie(r.behaviours...)
 	r.Core = testutil.Must(relay.NewCore(relay.CoreConfig{
-		Host: r.Client.Host, Entropy: r.cluster.entropy, Faults: r.liar.GetFaults(),
+		Host: r.Client.Host, Entropy: r.cluster.entropy, Faults: r.buildFaults(),
 		GetAddress:  func(string) (netip.AddrPort, error) { return netip.ParseAddrPort(r.Address) },
 		IsCongested: func() bool { return false }, WorkerCount: 2,
 	}))
+}
+
+func (r *Relay) buildFaults() relay.Faults {
+	faults := r.liar.GetFaults()
+	tamper := faults.Tamper
+	faults.Tamper = func(key schema.PublicKey, call, reply protocol.Message, send func(protocol.Message)) {
+		if r.FilterReply != nil {
+			reply = r.FilterReply(call, reply)
+		}
+		if reply != nil {
+			tamper(key, call, reply, send)
+		}
+	}
+	return faults
 }
 
 // Crash ends the process at once.

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+// lagHeads runs the cluster for lag, and then makes relays answer each GetChain with the head of that long ago.
+func lagHeads(t *testing.T, w *Workload, lag time.Duration, relays ...*Relay) {
+	t.Helper()
+	laggingHead := w.head
+	w.Trust.HeadChanges.Subscribe(func(head *schema.Head) { w.cluster.After(lag, func() { laggingHead = head }) })
+	require(t, w.cluster.RunFor(lag))
+	for _, r := range relays {
+		r.FilterReply = func(_, reply protocol.Message) protocol.Message {
+			if chain, isChain := reply.(*protocol.ChainReply); isChain {
+				return &protocol.ChainReply{Genesis: chain.Genesis, Links: chain.Links, Head: laggingHead}
+			}
+			return reply
+		}
+	}
+}
+
+func TestOldAdvancingHeadsOfRelaysFailNoRequest(t *testing.T) {
+	const validity = 8 * time.Second
+	for _, clockOffset := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint("clock offset ", clockOffset), func(t *testing.T) {
+			cluster, workload := bootWithRelays(t, 0, 0)
+			workload.Interval = 200 * time.Millisecond
+			lagHeads(t, workload, 2*validity, cluster.Relays...)
+
+			command := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Validity: validity})
+			command.ClockOffset = clockOffset
+			var outcome []error
+			request := submit.Request{Build: submit.Fixed(workload.buildIssue("billing", 1<<15))}
+			command.Submitter.Execute(command.Lifetime.WithExpectedTimeout(30*time.Second), request, func(_ *submit.Result, err error) { outcome = append(outcome, err) })
+			require(t, cluster.RunUntil(30*time.Second, "the request has ended", func() bool { return outcome != nil }))
+			require(t, outcome[0])
+		})
+	}
+}
