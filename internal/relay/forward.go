@@ -157,7 +157,7 @@ func (f *forwarder) finishRequest(r *forwardedRequest, reply protocol.Message, c
 
 func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
 	r, store, sentEpoch, sentAt := started.value, f.host.Trust, f.host.Trust.GetChain().Epoch(), f.host.Now()
-	peers.Call(f.host.Peers, r.scope, peers.Options{IsRedundant: true}, &r.message, func(reply *protocol.Committed) (*protocol.Committed, error) {
+	peers.Call(f.host.Peers, r.scope, peers.Options{IsRedundant: true, IsProxied: true}, &r.message, func(reply *protocol.Committed) (*protocol.Committed, error) {
 		return reply, submit.VerifyForwarded(store, sentEpoch, r.message.Request, reply)
 	}, func(reply *protocol.Committed, err error) {
 		if r.scope.Err() == nil {

@@ -134,7 +134,7 @@ func (r *readCache) serveReceipt(c *call, message *protocol.GetReceipt) {
 
 func (r *readCache) serveRegistrations(c *call, message *protocol.GetRegistrations) {
 	r.serveRead(c, func(scope *sched.Scope, done func(protocol.Message, error)) {
-		peers.Call(r.host.Peers, scope, peers.Options{}, message, func(reply *protocol.RegistrationsReply) (protocol.Message, error) {
+		peers.Call(r.host.Peers, scope, peers.Options{IsProxied: true}, message, func(reply *protocol.RegistrationsReply) (protocol.Message, error) {
 			if err := r.host.Reader.VerifyStateHead(&reply.Head, message.MinSize); err != nil {
 				return nil, err
 			}

@@ -23,7 +23,8 @@ type Options struct {
 	IsRedundant bool
 	// HedgesEarly dials all replicas once f+1 handshakes are unanswered.
 	HedgesEarly bool
-	// FirstRank and MinTimeout are those of calling.Call.
+	// IsProxied, FirstRank and MinTimeout are those of calling.Call.
+	IsProxied  bool
 	FirstRank  int
 	MinTimeout time.Duration
 	// IsDropped, unless nil, is called after each admin recovery. If it holds, the call fails with trust.ErrBranchDropped.
@@ -132,7 +133,7 @@ func (c *call) start() {
 
 func (c *call) callReplicas() {
 	c.policy = &calling.Call[*Peer]{
-		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, FirstRank: c.options.FirstRank, MinTimeout: c.options.MinTimeout,
+		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, IsProxied: c.options.IsProxied, FirstRank: c.options.FirstRank, MinTimeout: c.options.MinTimeout,
 		Reject: func(refusals []calling.Failure[*Peer]) { c.startConfirmation(c.newRejectedError(refusals)) },
 	}
 	if c.options.HedgesEarly {

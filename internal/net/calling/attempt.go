@@ -123,6 +123,10 @@ func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
 		a.recordResult()
 		return
 	}
+	if a.isInconclusive(err) {
+		a.recordInconclusiveRefusal(member, err)
+		return
+	}
 	// Only the first decline of a run may cause a duplicate, so duplicates cannot overdraw the budget.
 	isFirstDecline := a.isDeclinedBy(err) && a.startedAt >= a.replica.getBackoff(a.call.IsRedundant).optionalRetryAt
 	if !isAnswered {
@@ -178,6 +182,7 @@ func (a *Attempt[K]) recordResult() {
 			caller.penalizeReplica(failure.replica, failure.err, faultPenalty)
 		}
 	}
+	call.chargeInconclusiveRefusals(r)
 	if len(slower) > 0 {
 		caller.substitute = r
 	}

@@ -42,6 +42,8 @@ type Call[K comparable] struct {
 	AwaitsHandshake func(replica K) bool
 	// FirstRank makes the call start at a replica other than the primary.
 	FirstRank int
+	// IsProxied is set if another party has chosen the call's content. See proxied.go.
+	IsProxied bool
 
 	caller    *Caller[K]
 	element   *list.Element
@@ -55,6 +57,9 @@ type Call[K comparable] struct {
 	failures     []*callFailure[K]
 	// timerID identifies the only hedge timer that is in force.
 	timerID int
+	// inconclusive holds the refusals that no replica has been charged with. The call starts no required attempt while isPaused.
+	inconclusive []inconclusiveRefusal[K]
+	isPaused     bool
 }
 
 // A Failure is the latest reason why one replica has not served a call.
@@ -190,7 +195,7 @@ func (c *Call[K]) orderCandidates(ranked []*replicaState[K]) []*replicaState[K] 
 
 // needsRequiredAttempt reports whether every pending attempt, if there is any, may still be declined.
 func (c *Call[K]) needsRequiredAttempt() bool {
-	return !c.hasEnded && !slices.ContainsFunc(c.attempts, func(a *Attempt[K]) bool { return !a.IsOptional || a.isAcknowledged })
+	return !c.hasEnded && !c.isPaused && !slices.ContainsFunc(c.attempts, func(a *Attempt[K]) bool { return !a.IsOptional || a.isAcknowledged })
 }
 
 func (c *Call[K]) requeueIfNeeded() {
