@@ -398,6 +398,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A relay gave a host one share for each key that it had just retired](names/relay-admits-retired-keys.md)
 - [Any key could make a relay back off from all replicas](names/relay-charges-replicas-for-a-hosts-call.md)
 - [A relay's state file and a replica's pid file were written only once](names/relay-state-file-not-restored.md)
+- [A small request of a run kept the whole frame alive](names/run-keeps-its-frame-alive.md)
 - [A stale answer returns to an inherited record](names/stale-answer-returns-to-inherited-record.md)
 - [A stale DNS query waited for a sync that had timed out](names/stale-lookup-waits-for-timed-out-sync.md)
 - [A new stale watch aborted every sync that took over 3 s](names/watches-stale-watch-aborts-slow-syncs.md)

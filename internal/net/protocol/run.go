@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,8 +36,24 @@ type Run struct {
 func (m *Run) Wire(c *wire.Codec) {
 	wire.Slice(c, &m.Calls, MaxRunLength, func(c *wire.Codec, call *Frame) {
 		wire.Uint64(c, &call.CallID)
-		runCalls.Code(c, &call.Message)
+		if runCalls.Code(c, &call.Message); c.Decoding() {
+			detachFromFrame(call.Message)
+		}
 	})
+}
+
+// detachFromFrame copies the bytes of a decoded message of a run. Otherwise a small one that is kept would keep the whole frame alive.
+func detachFromFrame(message Message) {
+	switch message := message.(type) {
+	case *Submit:
+		message.Request = bytes.Clone(message.Request)
+	case *Hedge:
+		detachFromFrame((*Submit)(message))
+	case *RelayedSubmit:
+		message.Request = bytes.Clone(message.Request)
+	case *Committed:
+		message.Receipt.Entry, message.Signed = bytes.Clone(message.Receipt.Entry), bytes.Clone(message.Signed)
+	}
 }
 
 // A RunReply holds replies to such calls. Its own call ID is 0. A server sends it only on a connection that has sent a Run.
@@ -61,7 +78,9 @@ func (m *RunReply) Wire(c *wire.Codec) {
 			reply.Message = committed
 		}
 		codeReceipt(c, &committed.Receipt, previous)
-		c.Bytes(&committed.Signed, MaxReplyLength)
+		if c.Bytes(&committed.Signed, MaxReplyLength); c.Decoding() {
+			detachFromFrame(committed)
+		}
 		previous = &committed.Receipt
 	})
 }

@@ -92,3 +92,17 @@ func FuzzFrameHasOneEncoding(f *testing.F) {
 		}
 	})
 }
+
+// A server charges each request by its own length, and a host keeps each receipt, so neither may keep the whole frame alive.
+func TestMessagesOfARunShareNoMemoryWithItsFrame(t *testing.T) {
+	request := []byte("request")
+	calls := []protocol.Frame{{Message: &protocol.Submit{Request: request}}, {Message: &protocol.Hedge{Request: request}}, {Message: &protocol.RelayedSubmit{Request: request}}}
+	for _, run := range []protocol.Message{&protocol.Run{Calls: calls}, &protocol.RunReply{Replies: buildReplies()}} {
+		expected := wire.Marshal(&protocol.Frame{Message: run})
+		encoded := bytes.Clone(expected)
+		decoded := decodeFrame(t, encoded)
+		if clear(encoded); !bytes.Equal(wire.Marshal(&decoded), expected) {
+			t.Errorf("the decoded %T has changed with its frame, expected a copy", run)
+		}
+	}
+}
