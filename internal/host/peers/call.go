@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -265,6 +266,9 @@ func (c *call) finishAttempt(e *exchange, err error, mayBeForwarded bool) {
 func (c *call) endCall(err error) {
 	if c.relayed != nil { // A result ends only the policy of its own tier.
 		c.cancelPolicies()
+		if c.relayed.submit != nil && errors.Is(err, context.DeadlineExceeded) {
+			c.set.recordUnservedRequest(c.relayed.submit, c.relayed.waitStart)
+		}
 	}
 	c.state = ended
 	c.cancelExchanges()

@@ -55,6 +55,8 @@ const (
 type relayHealth struct {
 	// A relay can serve one type of call and withhold another, so each has its record.
 	records []*relayRecord
+	// unservedSince is nil before the first timeout of a request. See unserved.go.
+	unservedSince map[requestSubject]*time.Duration
 	// headFetch gets a head from the preferred relay.
 	headFetch env.SharedOperation
 }
@@ -96,6 +98,8 @@ type relayedCall struct {
 	record *relayRecord
 	// submit replaces a protocol.Submit, and is otherwise nil.
 	submit *protocol.RelayedSubmit
+	// waitStart is the start of the call, or of the first unserved request that it repeats.
+	waitStart time.Duration
 	// failed holds the relays that have failed the call other than by a claim of load.
 	failed []*Peer
 	// startHead is the host's head at the start of the call, or nil.
@@ -120,7 +124,7 @@ func (c *call) callRelays() {
 	if r.policy.FirstRank = c.options.FirstRank; c.options.Route == ViaRelays { // A poll takes turns among the first relays.
 		r.policy.FirstRank %= relayConnectionCount + 1
 	}
-	c.relayed = r
+	c.relayed, r.waitStart = r, relays.takeWaitStart(r.submit, now)
 	relays.caller.Start(r.policy)
 	switch {
 	case c.options.Route == RelaysOnly:
@@ -149,7 +153,7 @@ func (c *call) areRelaysSilent() bool {
 
 // drawStallDelay returns the time until the stall has lasted once to twice duration. A final deadline shortens it if mayShorten is set.
 func (c *call) drawStallDelay(duration time.Duration, mayShorten bool) time.Duration {
-	end := min(c.startedAt, c.relayed.record.stalledSince) + backoff.Draw(c.set.env.Random, duration, 2*duration)
+	end := min(c.relayed.waitStart, c.relayed.record.stalledSince) + backoff.Draw(c.set.env.Random, duration, 2*duration)
 	if mayShorten && c.scope.IsDeadlineFinal() {
 		return c.limitFallbackDelay(end - c.startedAt)
 	}
