@@ -21,7 +21,7 @@ A tombstone lasts for an hour whatever the lifetime, because a withheld request 
 | Append to the host's latest page | The host record needs a pointer, and a page outlives its first certificate by the time that 16 take. Not built. |
 | **One open page for each host and rounded expiry** | 96,000 pages in place of 325,000. The heap fell from 447 to 385 MB. |
 
-The key follows from the certificate, so a release reads one page. A full page moves to the key of its first certificate. It is a rule of state version 4.
+The key follows from the certificate, so a release reads one page. A full page moves to the key of its first certificate, or to [the next unused one](bugs/authorization/shared-page-overwritten.md). It is a rule of state version 4.
 
 Leaves without their stored hash would save 350 MB in full, and cost a hash of the sibling at each insertion and in each name delta. Not built.
 

@@ -155,7 +155,7 @@ func makeInstanceKey(name schema.InstanceName) trie.Key {
 }
 
 // makePagePrefix returns the first 24 bytes of the keys of the pages of the instance or host with key. The
-// index of a page's first certificate follows, or the number of an open page.
+// number from storeCertificatePage follows, or that of an open page.
 func makePagePrefix(key trie.Key) []byte {
 	key[0] = byte(kindCertificatePage)
 	return key[:24]
@@ -254,11 +254,21 @@ func (i *instance) compareExpiries(a, b issuedCertificate) int {
 	return cmp.Compare(a.EndAge, b.EndAge)
 }
 
-// storeCertificatePage adds a page to the instance or host with ownerKey.
+// storeCertificatePage adds a page to the instance or host with ownerKey. Two shared pages can start with the
+// same certificate, so from that rule on a page takes the first unused number.
 func (t *transaction) storeCertificatePage(ownerKey trie.Key, page *certificatePage) {
-	key := makePageKey(ownerKey, uint64(page.Certificates[0].Index))
+	number := uint64(page.Certificates[0].Index)
+	for t.rules.SharesReleasedPages && t.hasCertificatePage(ownerKey, number) {
+		number++
+	}
+	key := makePageKey(ownerKey, number)
 	t.storeRecord(key, page)
 	t.indexes.addTimer(page.getDeadline(), key)
+}
+
+func (t *transaction) hasCertificatePage(ownerKey trie.Key, number uint64) bool {
+	_, found := t.records.Get(makePageKey(ownerKey, number))
+	return found
 }
 
 func (t *transaction) listCertificatePages(ownerKey trie.Key) (pages []*certificatePage) {

@@ -84,7 +84,7 @@ func (t *transaction) storeReleasedCertificates(hostKey trie.Key, service string
 }
 
 // addToOpenPage adds a released certificate to the page of those of the host that expire at about the same age.
-// A full page moves to the key of its first certificate.
+// A full page moves to an unused key.
 func (t *transaction) addToOpenPage(hostKey trie.Key, service string, certificate issuedCertificate) {
 	if certificate.EndAge < t.seal.Age {
 		return

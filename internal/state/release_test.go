@@ -165,3 +165,31 @@ func TestSharedPageOutlivesItsFirstCertificate(t *testing.T) {
 	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
 	h.requireRevoked(second)
 }
+
+// The pages of an instance outlast its tombstone if the lifetime has been lowered, so a host can release their certificates twice.
+func TestSecondReleaseOfACertificateOverwritesNoSharedPage(t *testing.T) {
+	t.Parallel()
+	const pagedCount = certificatesPerPage - unchargedCertificates
+	h := newServingHarness(t, func(p *schema.Parameters) { *p = schema.DefaultParameters(24 * time.Hour) })
+	var indexes []int64
+	for range certificatesPerPage + 1 {
+		indexes = append(indexes, h.accept(h.sign("h1", makeIssue("a", ""))))
+	}
+	for number := range 2 * unchargedCertificates {
+		indexes = append(indexes, h.accept(h.sign("h2", makeIssue(fmt.Sprint("job-", number), ""))))
+	}
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	parameters := *h.getView().Parameters()
+	parameters.CertificateLifetime = time.Hour
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: parameters}))
+	for round := range 2 {
+		h.accept(h.sign("h2", &schema.Register{Name: makeName("a"), Address: "10.0.0.2:80"}))
+		h.accept(h.sign("h2", makeRelease("a")))
+		for number := range certificatesPerPage - pagedCount {
+			h.accept(h.sign("h2", makeRelease(fmt.Sprint("job-", round*unchargedCertificates+number))))
+		}
+		h.skipAge(parameters.CertificateLifetime + schema.MaxValidity)
+	}
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
+	h.requireRevoked(indexes...)
+}

@@ -234,6 +234,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A revoked certificate kept an operator from revoking its host](authorization/revocation-revoked-page-blocks-operator.md)
 - [`host revoke` names no token if its key comes from a pipe](authorization/revoke-piped-key-skips-tokens.md)
 - [A revoked host joined under another name with its token](authorization/revoked-host-keeps-its-token.md)
+- [A full page of released certificates overwrote another](authorization/shared-page-overwritten.md)
 - [State version 3 barred a token that followed a revocation under version 2](authorization/tokens-upgrade-bars-later-token.md)
 
 ## Commands and status
