@@ -365,6 +365,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Lookups and relays
 
 - [A burst from 40,000 hosts got lookups refused](names/burst-refuses-lookups.md)
+- [A delta made a resolver panic](names/delta-reads-a-pruned-node.md)
 - [A relay served a revoked host while a replica was partitioned](names/history-relay-serves-revoked-host.md)
 - [Stale lookups kept a host with a slow link from becoming fresh](names/hosts-fallback-saturates-slow-link.md)
 - [A fresh sync discarded the names that were cached in an outage](names/hosts-fresh-sync-evicts-stale-names.md)

@@ -206,8 +206,8 @@ type baseNode[N any] struct {
 // A baseReader reads the nodes of a base that have an active cursor.
 type baseReader[N any] interface {
 	readHeader(node N) header
-	// splitBase takes an inner node, and the length of the part of its key that its parent determines, or less.
-	splitBase(base baseNode[N], knownBits int) (left, right baseNode[N])
+	// splitBase takes an inner node. It always applies enter, since the node's parent in the new version may be deeper than that in the base.
+	splitBase(base baseNode[N]) (left, right baseNode[N])
 }
 
 // alignChildren returns the base nodes for the children of the inner node h, which is aligned with base.
@@ -222,7 +222,7 @@ func alignChildren[N any](reader baseReader[N], base baseNode[N], h header) (lef
 		case baseHeader.depth > h.depth:
 			return baseNode[N]{}, base
 		}
-		if left, right = reader.splitBase(base, 0); baseHeader.depth == h.depth {
+		if left, right = reader.splitBase(base); baseHeader.depth == h.depth {
 			return left, right
 		}
 		if base = left; getBit(&h.key, baseHeader.depth) == 1 { // base was deleted above h

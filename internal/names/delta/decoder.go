@@ -79,10 +79,10 @@ func (d *decoder) isDiscarding() bool {
 	return d.nodeCount*keyOffset+d.valueLength > d.maxRetainedLength
 }
 
-func (d *decoder) splitBase(base baseNode[storedNode], knownBits int) (left, right baseNode[storedNode]) {
+func (d *decoder) splitBase(base baseNode[storedNode]) (left, right baseNode[storedNode]) {
 	left.node, right.node = d.getChildren(base.node)
 	c, depth, leafCount, leftCount := base.cursor, base.node.getDepth(), base.node.countLeaves(), 0
-	if d.held.needsEntry(c, knownBits, depth) {
+	if c.hasSelectors() {
 		h := d.readHeader(base.node)
 		c = d.held.enter(c, &h)
 	}
@@ -247,7 +247,7 @@ func (d *decoder) decodeInner(c cursor, n innerNode, baseLeafCount int, base bas
 		leftBase.node, rightBase.node = d.getChildren(base.node)
 		leftBase.cursor, rightBase.cursor = leftCursor, rightCursor
 	case n.hasBasePrefix:
-		leftBase, rightBase = d.splitBase(base, int(n.knownBits))
+		leftBase, rightBase = d.splitBase(base)
 	case base.cursor != inactive:
 		leftBase, rightBase = alignChildren(d, base, header{key: d.key, depth: depth})
 	}

@@ -320,3 +320,60 @@ func TestBitsRoundTripBetweenBytes(t *testing.T) {
 		t.Errorf("unterminated code gives %d with error %v and leaves %d bytes, expected an early error", value, r.err, len(r.input))
 	}
 }
+
+// A new node directly above a held one determines all of its prefix, from which a held selector may diverge.
+func TestDeltaInsertsANodeAboveOneThatProvesAnAbsence(t *testing.T) {
+	selectService := func(firstByte byte) Selector {
+		return Selector{Prefix: trie.NewPrefix(trie.Key{firstByte}, nametrie.ServiceBits)}
+	}
+	m := &model{values: map[trie.Key][]byte{}}
+	addServices := func(firstBytes ...byte) trie.Trie {
+		editor := m.Edit()
+		for _, firstByte := range firstBytes {
+			key := trie.Key{firstByte}
+			m.values[key] = append(key[:], 1)
+			editor.Set(key, m.values[key])
+		}
+		m.Trie = editor.Commit()
+		return m.Trie
+	}
+	// The root has the prefix 1, and two pruned children. The absent service has the bit of the right one.
+	base := Version{addServices(0b1000_0000, 0b1100_0000, 0b1110_0000), NewSelection(Sample{}).Update([]Selector{selectService(0b0100_0000)}, nil)}
+	next := Version{addServices(0b0000_0000), base.Selection.Update([]Selector{selectService(0b1100_0000)}, nil)}
+	partial := mustApply(t, NewPartial(Sample{}), mustEncode(t, Version{}, base), base)
+	partial = mustApply(t, partial, mustEncode(t, base, next), next)
+	for _, selector := range next.Selection.Selectors() {
+		if !m.checkSelector(t, partial, Sample{}, selector) {
+			t.Errorf("selector %v of the selection is not proven", selector)
+		}
+	}
+}
+
+// The keys of generateKey have few adjacent branches, and so few nodes whose parent determines their whole prefix.
+func TestDeltaFollowsServicesThatBranchAtAdjacentBits(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3000) {
+		random, sample, m := rand.New(rand.NewPCG(seed, 5)), testSamples[seed%3], &model{values: map[trie.Key][]byte{}}
+		generateDenseKey := func() trie.Key { return trie.Key{0: byte(random.IntN(16)), prefixLength: byte(random.IntN(8))} }
+		partial, base := NewPartial(sample), Version{Selection: NewSelection(sample)}
+		for range 10 {
+			editor := m.Edit()
+			for range random.IntN(4) {
+				if key := generateDenseKey(); m.values[key] == nil {
+					m.values[key] = append(key[:], 1)
+					editor.Set(key, m.values[key])
+				} else {
+					delete(m.values, key)
+					editor.Delete(key)
+				}
+			}
+			m.Trie = editor.Commit()
+			added := Selector{trie.NewPrefix(generateDenseKey(), nametrie.ServiceBits+8*random.IntN(2)), random.IntN(2) == 0}
+			next := Version{m.Trie, base.Selection.Update([]Selector{added}, base.Selection.Selectors()[:min(len(base.Selection.Selectors()), random.IntN(2))])}
+			partial, base = mustApply(t, partial, mustEncode(t, base, next), next), next
+			if direct := mustApply(t, NewPartial(sample), mustEncode(t, Version{}, next), next); !reflect.DeepEqual(partial, direct) || !m.checkSelector(t, partial, sample, added) {
+				t.Fatalf("seed %d: the Partial differs from that of a self-contained proof, or does not prove %v", seed, added)
+			}
+		}
+	}
+}

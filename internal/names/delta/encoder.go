@@ -89,7 +89,7 @@ func (e *encoder) isTooLarge() bool { return len(e.output) > e.maxLength || e.no
 func (*encoder) readHeader(n trie.Node) header { return header{n.Key(), n.Depth(), n.LeafCount()} }
 
 // splitNode returns the cursors of the children of the inner node n under selection, and the number of leaves on the left
-// if it has a window.
+// if it has a window. KnownBits is -1 if the parent of n is unknown.
 func (e *encoder) splitNode(selection *Selection, n trie.Node, c cursor, knownBits int) (left, right cursor, leftCount int) {
 	if selection.needsEntry(c, knownBits, n.Depth()) {
 		h := e.readHeader(n)
@@ -102,9 +102,9 @@ func (e *encoder) splitNode(selection *Selection, n trie.Node, c cursor, knownBi
 	return left, right, leftCount
 }
 
-func (e *encoder) splitBase(base baseNode[trie.Node], knownBits int) (left, right baseNode[trie.Node]) {
+func (e *encoder) splitBase(base baseNode[trie.Node]) (left, right baseNode[trie.Node]) {
 	left.node, right.node = base.node.Child(0), base.node.Child(1)
-	left.cursor, right.cursor, _ = e.splitNode(e.held, base.node, base.cursor, knownBits)
+	left.cursor, right.cursor, _ = e.splitNode(e.held, base.node, base.cursor, -1)
 	return left, right
 }
 
@@ -175,7 +175,7 @@ func (e *encoder) encodeChanged(n trie.Node, c cursor, knownBits int, base baseN
 	case hasBasePrefix && e.splitsAlike(base.cursor, c, depth):
 		leftBase, rightBase = baseNode[trie.Node]{base.node.Child(0), left}, baseNode[trie.Node]{base.node.Child(1), right}
 	case hasBasePrefix:
-		leftBase, rightBase = e.splitBase(base, knownBits)
+		leftBase, rightBase = e.splitBase(base)
 	case base.cursor != inactive:
 		leftBase, rightBase = alignChildren(e, base, e.readHeader(n))
 	}
