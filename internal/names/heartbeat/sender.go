@@ -220,6 +220,7 @@ func (d *delivery) finishRound() {
 		return
 	}
 	result := d.GetResult(d.forwarded.merge(d.direct).merge(d.fallback))
+	d.recordFallbackResult()
 	if d.isRedating = result.IsRedated && !d.isRedating; d.isRedating {
 		d.Sender.scope.After(0, d.startRound)
 		return
@@ -274,7 +275,12 @@ func (d *delivery) updateFallback() {
 	}
 	if d.GetResult(d.fallback).IsDelivered {
 		clear(d.datagramExpiry)
-	} else if d.fallbackMember != 0 {
+	}
+}
+
+// recordFallbackResult must follow every round, since liars can make one look redated, and each may cost only one.
+func (d *delivery) recordFallbackResult() {
+	if d.fallbackMember != 0 && !d.isDeliveredWithoutFallback() && !d.GetResult(d.fallback).IsDelivered {
 		d.failed = slices.DeleteFunc(d.failed, func(id schema.MemberID) bool { return id == d.fallbackMember || d.membership.ByID(id) == nil })
 		d.failed = append(d.failed, d.fallbackMember)
 	}

@@ -26,6 +26,8 @@ type fakeCluster struct {
 	// liars acknowledge every row, and forward none. Stopped members answer nothing, and isMarked makes all acknowledge nothing.
 	liars, stopped, withoutDatagrams []schema.MemberID
 	isMarked                         bool
+	// hasWrongClocks makes the liars acknowledge every row as outdated, and forward a round to three correct members.
+	hasWrongClocks bool
 	// selectRelayed, unless nil, returns the members to which the relay delivers a round. With nil the relay is silent.
 	selectRelayed func() []schema.MemberID
 
@@ -68,6 +70,9 @@ func (c *fakeCluster) recordRow(member schema.MemberID, row *protocol.HeartbeatR
 		return protocol.HeartbeatAck{}
 	}
 	clock := Clock(0).Add(c.Now())
+	if c.hasWrongClocks && slices.Contains(c.liars, member) {
+		clock = loadClock(row[indexLength:]).Add(Timeout)
+	}
 	if age, isCurrent := GetAge(row, clock); isCurrent {
 		c.heardAt[member] = c.Now() - age
 	}
@@ -102,6 +107,9 @@ func (c *fakeCluster) SendHeartbeat(scope *sched.Scope, member *schema.Member, c
 	members := allMembers
 	if c.dialed = append(c.dialed, member.ID); slices.Contains(slices.Concat(c.liars, c.stopped), member.ID) {
 		members = nil
+	}
+	if c.hasWrongClocks && slices.Contains(c.liars, member.ID) {
+		members = allMembers[:c.membership.Quorum()]
 	}
 	c.forward(scope, call, members, done)
 }
@@ -185,6 +193,17 @@ func TestRelaysAndTwoLiarsCannotSilenceAHostWhoseDatagramsStop(t *testing.T) {
 		}
 		c.RunFor(time.Minute)
 		c.withoutDatagrams = allMembers
+		c.requireHeard(t, Timeout-time.Second)
+	}
+}
+
+// A quorum of answers of which two are outdated makes the host repeat the round, which must not give each liar two rounds.
+func TestLiarsWithWrongClocksCannotSilenceAHostWhoseDatagramsStop(t *testing.T) {
+	for index := range uint32(7) {
+		c := startSender(index)
+		c.liars, c.selectRelayed = allMembers[:2], func() []schema.MemberID { return nil }
+		c.RunFor(time.Minute)
+		c.withoutDatagrams, c.hasWrongClocks = allMembers, true
 		c.requireHeard(t, Timeout-time.Second)
 	}
 }
