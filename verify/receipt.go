@@ -5,7 +5,11 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -53,6 +57,9 @@ func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected 
 		}
 	}
 	certificate, err := x509.ParseCertificate(der)
+	if err == nil {
+		err = checkUnsignedFields(der)
+	}
 	if err != nil {
 		return nil, invalid.Errorf("parse certificate: %w", err)
 	}
@@ -142,8 +149,24 @@ func checkSignedContent(expectedHash schema.Hash, root *x509.Certificate, tbs, s
 	return nil
 }
 
+// checkUnsignedFields leaves a certificate or CRL that crypto/x509 has parsed only one encoding. That package ignores
+// fields after the signature, and its unused bits. OpenSSL cannot use such a file.
+func checkUnsignedFields(der []byte) error {
+	input := cryptobyte.String(der)
+	var fields cryptobyte.String
+	var signature []byte
+	if !input.ReadASN1(&fields, asn1.SEQUENCE) || !fields.SkipASN1(asn1.SEQUENCE) || !fields.SkipASN1(asn1.SEQUENCE) ||
+		!fields.ReadASN1BitStringAsBytes(&signature) || !fields.Empty() {
+		return errors.New("it does not end with its signature in whole bytes")
+	}
+	return nil
+}
+
 func parseRevocationListHeader(der []byte) (*x509.RevocationList, error) {
 	list, err := crl.ParseWithoutEntries(der)
+	if err == nil {
+		err = checkUnsignedFields(der)
+	}
 	if err != nil {
 		return nil, invalid.Errorf("parse revocation list: %w", err)
 	}
@@ -152,6 +175,9 @@ func parseRevocationListHeader(der []byte) (*x509.RevocationList, error) {
 
 func parseRevocationList(der []byte) (*x509.RevocationList, error) {
 	list, err := x509.ParseRevocationList(der)
+	if err == nil {
+		err = checkUnsignedFields(der)
+	}
 	if err != nil {
 		return nil, invalid.Errorf("parse revocation list: %w", err)
 	}

@@ -1,6 +1,9 @@
 package verify_test
 
 import (
+	"encoding/asn1"
+	"fmt"
+	"math/big"
 	"slices"
 	"testing"
 	"time"
@@ -100,4 +103,41 @@ func BenchmarkVerifyCertificate(b *testing.B) {
 			testutil.RequireNoError(b, err)
 		}
 	})
+}
+
+// listOtherEncodings returns changes of the signed der outside its signed content, which crypto/x509 ignores and OpenSSL refuses.
+func listOtherEncodings(t *testing.T, der []byte) (encodings [][]byte) {
+	var signed struct {
+		Content, Algorithm asn1.RawValue
+		Signature          asn1.BitString
+		Extra              asn1.RawValue `asn1:"optional"`
+	}
+	_, err := asn1.Unmarshal(der, &signed)
+	testutil.RequireNoError(t, err)
+	extended := signed
+	extended.Extra = asn1.NullRawValue
+	encodings = append(encodings, testutil.Must(asn1.Marshal(extended)))
+	if signature := signed.Signature.Bytes; signature[0] < 0x80 { // The leading zero bit becomes an unused one.
+		number := new(big.Int).SetBytes(signature)
+		signed.Signature = asn1.BitString{Bytes: number.Lsh(number, 1).FillBytes(make([]byte, len(signature))), BitLength: 8*len(signature) - 1}
+		encodings = append(encodings, testutil.Must(asn1.Marshal(signed)))
+	}
+	return encodings
+}
+
+func TestSignedObjectHasOneEncoding(t *testing.T) {
+	log := verifytest.NewLog(7)
+	for number := range 8 {
+		certificate := issueCertificate(t, log, fmt.Sprint("i", number))
+		index, list := log.AppendRevocationList(certificate.receipt.Index)
+		log.Commit()
+		for _, der := range listOtherEncodings(t, certificate.der) {
+			_, err := log.Chain.VerifyCertificate(der, certificate.receipt, nil)
+			testutil.ExpectErrorText(t, err, "does not end with its signature")
+		}
+		for _, der := range listOtherEncodings(t, list) {
+			_, err := log.Chain.VerifyRevocationListHeader(der, log.BuildReceipt(index))
+			testutil.ExpectErrorText(t, err, "does not end with its signature")
+		}
+	}
 }

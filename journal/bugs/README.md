@@ -433,6 +433,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Roots, shares and CRLs
 
 - [Open: one absent member blocks the first boot, a resharing and a root rotation](roots/absent-member-blocks-ceremonies.md)
+- [A liar could deliver a CRL or a certificate that OpenSSL cannot read](roots/bytes-after-the-signature.md)
 - [One host keeps a new root pending](roots/host-postpones-a-root.md)
 - [A CRL expired before the certificate that came with it was renewed](roots/known-crl-expires-between-renewals.md)
 - [`septet crl` needed a key](roots/operator-crl-needs-key.md)
