@@ -76,8 +76,9 @@ func (r *Resolver) startExchange() {
 	t := transition{base: base, startedAt: now, mirror: r.config.Mirror, isForRelay: r.downstream != nil}
 	if r.owner != nil {
 		t.mayBeDropped = r.config.MayBeDropped
-	} else if !base.isFilling() && (now >= r.refreshAt || t.isForRelay) { // a timer may fire early, and a relay's every sync is a round
+	} else if r.mayCreateNonce(base, now) && (now >= r.refreshAt || t.isForRelay) { // a timer may fire early, and a relay's every sync is a round
 		t.nonce, t.preimage = r.createNonce()
+		r.nonceCreatedAt = now
 	}
 	t.added = r.listMisses(base, maxAddedNames)
 	if t.nonce != nil && base.getTTL(now) > 0 && base.refreshError == nil && !r.mustReduce {

@@ -3,6 +3,7 @@ package names
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names/delta"
@@ -131,6 +132,12 @@ func (v *view) getMirrorBase() *delta.Mirror {
 
 // isFilling reports whether a mirror has a page and needs another.
 func (v *view) isFilling() bool { return v.fill != nil && v.fill.mirror.Trie.Len() > 0 }
+
+// mayCreateNonce spares most pages the wait for a round. Without any nonce, a liar could supply them under a head
+// that the correct replicas no longer retain when the mirror is complete.
+func (r *Resolver) mayCreateNonce(base *view, now time.Duration) bool {
+	return !base.isFilling() || now-r.nonceCreatedAt >= MaxStaleness
+}
 
 // A history is what a relay learns of the batches between two heads of its mirror.
 type history struct {

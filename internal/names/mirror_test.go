@@ -114,3 +114,31 @@ func TestResolversOfAFailedRelayGetOnlyChangesFromAnother(t *testing.T) {
 		t.Errorf("the second relay has the counters %+v after %d fetches, expected 40 small replies and no fetch", stats, relays[1].Upstream.FetchCount)
 	}
 }
+
+// The liar supplies each page just before the hedge, under the head of its last nonce. It refuses a complete mirror as the
+// correct replicas do once they have dropped that head.
+func TestLiarCannotFillAMirrorUnderAHeadThatNoReplicaRetains(t *testing.T) {
+	testutil.SkipIfShort(t, "it builds two tries of 420,000 names")
+	t.Parallel()
+	f := newFixture(t, names.ResolverConfig{})
+	f.Commit(namestest.MakeServices(13*delta.PageSize/32, 32)...)
+	f.startChurn()
+	liar, fillCount := f.Replicas[0], 0
+	liar.AlterRequest = func(request *names.SyncRequest) {
+		liar.Lagging = request.Nonce == nil
+		f.PublishHead()
+		switch {
+		case !request.Mirror.NeedsPage:
+			liar.ReplyDelay = 0
+			request.NameRoot[0]++
+		case request.Mirror.LastKey == nil:
+			fillCount++
+		default:
+			liar.ReplyDelay = min(max(liar.ReplyDelay*4/3, 600*time.Millisecond), 1900*time.Millisecond)
+		}
+	}
+	mirror, _ := f.NewResolver(names.ResolverConfig{Mirror: true})
+	if !f.clock.RunUntil(time.Minute, func() bool { return mirror.Status().TTL > 0 }) || fillCount != 1 {
+		t.Errorf("mirror has TTL %v after %d fills, expected a fresh one after 1", mirror.Status().TTL, fillCount)
+	}
+}

@@ -86,6 +86,8 @@ type Resolver struct {
 	timerSet   bool
 	refreshAt  time.Duration
 	nextSyncAt time.Duration
+	// nonceCreatedAt is the start of the last sync with a nonce.
+	nonceCreatedAt time.Duration
 	// sessionServer answered the last sync, so its session has the selection.
 	sessionServer any
 	// correctLatency is the least that a correct replica needed for the last sync. A hedge with less time is futile.

@@ -367,6 +367,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 - [A burst from 40,000 hosts got lookups refused](names/burst-refuses-lookups.md)
 - [A delta made a resolver panic](names/delta-reads-a-pruned-node.md)
+- [One liar kept a mirror filling without end](names/fill-under-an-old-head.md)
 - [A relay served a revoked host while a replica was partitioned](names/history-relay-serves-revoked-host.md)
 - [Stale lookups kept a host with a slow link from becoming fresh](names/hosts-fallback-saturates-slow-link.md)
 - [A fresh sync discarded the names that were cached in an outage](names/hosts-fresh-sync-evicts-stale-names.md)
