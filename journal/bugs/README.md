@@ -366,6 +366,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Lookups and relays
 
 - [A burst from 40,000 hosts got lookups refused](names/burst-refuses-lookups.md)
+- [A lying replica could fill a relay's memory with false versions](names/cancelling-steps-fill-a-relay.md)
 - [A delta made a resolver panic](names/delta-reads-a-pruned-node.md)
 - [One liar kept a mirror filling without end](names/fill-under-an-old-head.md)
 - [A relay served a revoked host while a replica was partitioned](names/history-relay-serves-revoked-host.md)

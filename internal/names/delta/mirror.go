@@ -16,6 +16,9 @@ const (
 	PageSize = 1 << 15
 	// MaxChanges bounds the changes of one update of a Mirror, and so the work that a forged one can cause.
 	MaxChanges = 1 << 19
+
+	// A change takes changeCost bytes beside its value, for its path. The steps of an update may cost maxExcessCost more than twice its net changes.
+	changeCost, maxExcessCost = 1 << 10, 512 << 10
 )
 
 // A Mirror is a verified copy of every leaf of one version of the name trie or, until it is complete, of those up to some key.
@@ -208,10 +211,12 @@ func countKeysUpTo(n trie.Node, last *trie.Key) (count int) {
 }
 
 // Apply applies untrusted steps to m and then, unless m is complete, page. It returns the Mirror that has root, or an error.
-// OnStep, unless nil, gets the result of each step of a complete Mirror, which only its own root authenticates.
+// OnStep, unless nil, gets the result of each step of a complete Mirror, which only its own root authenticates. It gets none
+// if most changes cancel, since a liar could make the caller retain any amount of those.
 func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep func(trie.Trie)) (*Mirror, error) {
 	editor, changeCount := &changeReader{Editor: m.Trie.Edit()}, 0
 	var last *trie.Key
+	var versions []trie.Trie
 	if !m.IsComplete {
 		last = cmp.Or(m.GetLastKey(), new(trie.Key))
 	}
@@ -223,7 +228,7 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 			return nil, err
 		}
 		if onStep != nil && m.IsComplete {
-			onStep(editor.Commit())
+			versions = append(versions, editor.Commit())
 		}
 	}
 	var rest []restSubtree
@@ -246,7 +251,24 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	if !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < PageSize {
 		return nil, fmt.Errorf("page adds fewer than %d keys after %x", PageSize, *last)
 	}
+	if len(versions) > 0 && hasNetCost(m.Trie, next.Trie, (changeCount*changeCost+editor.valueLength-maxExcessCost)/2) {
+		for _, version := range versions {
+			onStep(version)
+		}
+	}
 	return next, nil
+}
+
+// hasNetCost reports whether the leaves that only one of base and next has cost at least minCost.
+func hasNetCost(base, next trie.Trie, minCost int) bool {
+	for _, pair := range [][2]trie.Trie{{next, base}, {base, next}} {
+		for _, value := range pair[0].ChangedSince(pair[1]) {
+			if minCost -= changeCost + len(value); minCost <= 0 {
+				return true
+			}
+		}
+	}
+	return minCost <= 0
 }
 
 // A changeReader applies the changes of one update, whose values have valueLength bytes so far.

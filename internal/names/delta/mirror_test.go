@@ -121,3 +121,24 @@ func FuzzMirrorUpdate(f *testing.F) {
 		}
 	})
 }
+
+// A relay retains the version of each step for 15 s, and takes ten updates a second.
+func TestStepsWhoseChangesCancelGiveNoVersions(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 5))
+	base := changeNames(random, trie.Trie{}, 1000, 1000)
+	manyNames, editor := changeNames(random, base, 1<<20, 5000), base.Edit()
+	for number := range 20 {
+		name := schema.InstanceName{Service: "large", Instance: fmt.Sprint("i", number)}
+		editor.Set(nametrie.Key(name), append(wire.Marshal(&schema.Endpoint{InstanceName: name}), make([]byte, 60_000)...))
+	}
+	mirror := &Mirror{Trie: base, IsComplete: true}
+	for name, padded := range map[string]trie.Trie{"many names": manyNames, "long values": editor.Commit()} {
+		for expectedCount, last := range map[int]trie.Trie{0: base, 2: padded} {
+			versionCount := 0
+			_, err := mirror.Apply([]*Changes{new(ListChanges(base, padded)), new(ListChanges(padded, last))}, nil, last.Root(), func(trie.Trie) { versionCount++ })
+			if err != nil || versionCount != expectedCount {
+				t.Errorf("%s: update gives error %v and %d versions, expected none and %d", name, err, versionCount, expectedCount)
+			}
+		}
+	}
+}
