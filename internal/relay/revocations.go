@@ -58,7 +58,7 @@ func (r *revocationCache) preparePublication() {
 		if len(list.Bundle.RSARoots) > 0 {
 			r.recentLists = append(slices.Delete(r.recentLists, 0, max(0, len(r.recentLists)+1-maxRecentLists)), list)
 		}
-		r.waiters.Answer(r.core.host.Now(), served, r.canAnswerWaiter)
+		r.waiters.Answer(r.core.host.Scheduler, served, r.canAnswerWaiter)
 		r.preparePublication()
 	})
 }
@@ -70,7 +70,7 @@ func (r *revocationCache) canAnswerWaiter(waiter *publication.Waiter) bool {
 // serveQuery needs no enrolment, as at a replica.
 func (r *revocationCache) serveQuery(c *call, query protocol.RevocationListQuery) {
 	r.core.host.Revocations.Start()
-	waiter := publication.Waiter{RevocationListQuery: query, Deadline: r.core.host.Now() + revocationWaitTimeout, Reply: func(latest *publication.Signed) {
+	waiter := publication.Waiter{RevocationListQuery: query, Account: c.GetAccount(), Deadline: r.core.host.Now() + revocationWaitTimeout, Reply: func(latest *publication.Signed) {
 		if latest == nil {
 			c.Refuse(schema.Refuse(schema.Unavailable, "relay has the revocation list with index %d, expected at least %d", r.served.GetIndex(), query.MinIndex))
 			return
@@ -86,7 +86,7 @@ func (r *revocationCache) serveQuery(c *call, query protocol.RevocationListQuery
 		return
 	}
 	c.Reply(&protocol.Accepted{})
-	if r.waiters = append(r.waiters, waiter); !r.isCheckScheduled {
+	if r.waiters.Add(waiter); !r.isCheckScheduled {
 		r.checkWaiters()
 	}
 }
@@ -98,8 +98,8 @@ func (r *revocationCache) checkWaiters() {
 	if index, err := strconv.ParseInt(address, 10, 64); err == nil {
 		host.Revocations.ObserveAnnouncement(index)
 	}
-	r.waiters.Answer(host.Now(), r.served, r.canAnswerWaiter)
-	if r.isCheckScheduled = len(r.waiters) > 0; r.isCheckScheduled {
+	r.waiters.Answer(host.Scheduler, r.served, r.canAnswerWaiter)
+	if r.isCheckScheduled = r.waiters.CountWaiting() > 0; r.isCheckScheduled {
 		host.Lifetime.After(revocationCheckInterval, r.checkWaiters)
 	}
 }

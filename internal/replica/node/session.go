@@ -140,11 +140,11 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 	case *protocol.GetReceipt:
 		return s.serveRead(reply, func() *schema.Refusal { return s.getReceipt(call.Index, reply) })
 	case *protocol.GetRevocationList: // Any key may call, since a CRL follows from the public log and a revoked host's workloads need it.
-		return n.revocations.ServeQuery(call.Query, reply)
+		return n.revocations.ServeQuery(string(s.client.GetAccount()), call.Query, reply)
 	case *protocol.GetRSASignature:
 		return n.revocations.ServeRSASignature(call, reply)
 	case *protocol.GetRevocationListV3:
-		return n.revocations.ServeVersion3Query(call, reply)
+		return n.revocations.ServeVersion3Query(string(s.client.GetAccount()), call, reply)
 	default:
 		return schema.Refuse(schema.Malformed, "%T is not a call", call)
 	}

@@ -135,7 +135,7 @@ func (r *RevocationCache) canAnswerWaiter(waiter *publication.Waiter) bool {
 }
 
 // ServeQuery either returns a refusal or arranges for reply to be called.
-func (r *RevocationCache) ServeQuery(query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
+func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationListQuery, reply func(protocol.Message)) *schema.Refusal {
 	executed := r.Executor.GetView().Publication()
 	switch {
 	case !r.IsResumed():
@@ -149,7 +149,7 @@ func (r *RevocationCache) ServeQuery(query protocol.RevocationListQuery, reply f
 	case query.MinIndex == 0:
 		query.MinIndex = executed.Index
 	}
-	waiter := publication.Waiter{RevocationListQuery: query, Deadline: r.Scheduler.Now() + revocationWaitTimeout, Reply: func(latest *publication.Signed) {
+	waiter := publication.Waiter{RevocationListQuery: query, Account: account, Deadline: r.Scheduler.Now() + revocationWaitTimeout, Reply: func(latest *publication.Signed) {
 		if latest == nil {
 			reply(RefuseLogged(query.MinIndex, issuer.ErrTimeout))
 		} else {
@@ -159,7 +159,7 @@ func (r *RevocationCache) ServeQuery(query protocol.RevocationListQuery, reply f
 	if r.canAnswerWaiter(&waiter) {
 		waiter.Reply(r.served)
 	} else {
-		r.waiters = append(r.waiters, waiter)
+		r.waiters.Add(waiter)
 		r.SignCommitted()
 	}
 	return nil
@@ -169,7 +169,7 @@ func (r *RevocationCache) ServeQuery(query protocol.RevocationListQuery, reply f
 func (r *RevocationCache) Refresh() {
 	r.SignCommitted()
 	r.signLatestRSALists()
-	r.waiters.Answer(r.Scheduler.Now(), r.served, r.canAnswerWaiter)
+	r.waiters.Answer(r.Scheduler, r.served, r.canAnswerWaiter)
 }
 
 // SignCommitted has a new CRL signed before a client asks, so that it can be read without a quorum.

@@ -28,9 +28,9 @@ type version3Base struct {
 }
 
 // ServeVersion3Query is ServeQuery for a program of state version 3.
-func (r *RevocationCache) ServeVersion3Query(call *protocol.GetRevocationListV3, reply func(protocol.Message)) *schema.Refusal {
+func (r *RevocationCache) ServeVersion3Query(account string, call *protocol.GetRevocationListV3, reply func(protocol.Message)) *schema.Refusal {
 	query := protocol.RevocationListQuery{MinIndex: call.MinIndex, BundleHash: call.BundleHash}
-	return r.ServeQuery(query, func(message protocol.Message) {
+	return r.ServeQuery(account, query, func(message protocol.Message) {
 		if committed, isList := message.(*protocol.Committed); isList {
 			r.version3.setTarget(r.served)
 			committed.Publication.SecondList = r.version3.secondList
