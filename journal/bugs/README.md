@@ -458,6 +458,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A lying backup made a correct leader add about 400 seals a second](roots/signing-backup-adds-seals.md)
 - [A committed certificate request got "no quorum" once its root was retired](roots/signing-resubmit-retired-root.md)
 - [Calls for the next CRL could block the loop of a relay or a replica](roots/waiting-calls-block-the-loop.md)
+- [RSA requests made a replica busy, which halved its RSA signers](roots/rsa-backlog-counts-as-load.md)
 
 ## Storage
 

@@ -150,9 +150,6 @@ func (f *Frontend) admitSubmission(s *submission, refusal, servingRefusal *schem
 	if refusal == nil && !s.IsControl() {
 		refusal = servingRefusal
 	}
-	if refusal == nil && s.usesRSA() {
-		refusal = f.reserveRSABacklog(s)
-	}
 	if refusal == nil {
 		refusal = f.chargeAuthor(s)
 	}

@@ -70,7 +70,8 @@ type Frontend struct {
 	// submissions holds every unanswered request by the digest of its encoding.
 	submissions map[schema.Hash]*submission
 	backlog     backlog
-	rsaBacklog  fairshare.Budget[schema.PublicKey]
+	// rsaBacklog counts the RSA requests in the window, which windowRequests omits.
+	rsaBacklog fairshare.Budget[schema.PublicKey]
 
 	arrivals   admission.SharedQueue[*submission]
 	admitting  sched.DeferredCall
@@ -146,8 +147,6 @@ type submission struct {
 	tickets []*admission.Ticket[*submission]
 	// isReplay says that it was in the log before it entered the window, and is no failover.
 	isReplay bool
-	// isInRSABacklog is set from reserveRSABacklog to releaseRSABacklog.
-	isInRSABacklog bool
 
 	timing
 	inWindow, executed bool
@@ -207,6 +206,8 @@ func (f *Frontend) addWaiter(encoded []byte, from *waiter) *submission {
 	}
 	if len(f.submissions) == 0 {
 		f.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
+	}
+	if len(f.submissions) == f.rsaBacklog.GetTotal() {
 		f.estimator.resume(f.Scheduler.Now())
 	}
 	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, priority: schema.PriorityService, arrivedAt: f.Scheduler.Now()}
@@ -222,11 +223,11 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 	delete(f.submissions, s.Digest)
 	now := f.Scheduler.Now()
 	f.releaseTickets(s, s.executed && !s.isReplay)
-	f.releaseRSABacklog(s)
 	if s.inWindow {
-		s.inWindow = false
-		f.windowRequests--
-		if !s.usesRSA() { // Its time is that of its own queue.
+		if s.inWindow = false; s.usesRSA() {
+			f.releaseRSABacklog(s)
+		} else {
+			f.windowRequests--
 			f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, f.getNetworkTime())
 			f.estimator.observeAnswer(now, s.forwardedAt)
 		}

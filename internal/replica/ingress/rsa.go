@@ -19,18 +19,13 @@ func (s *submission) usesRSA() bool {
 
 // reserveRSABacklog refuses before the log what the RSA signers could not finish soon. No host can fill the backlog.
 func (f *Frontend) reserveRSABacklog(s *submission) *schema.Refusal {
-	if s.isInRSABacklog = f.rsaBacklog.Reserve(s.Verified.Author, 1, rsaissuer.MaxBacklog); s.isInRSABacklog {
+	if f.rsaBacklog.Reserve(s.Verified.Author, 1, rsaissuer.MaxBacklog) {
 		return nil
 	}
 	return protocol.RefuseFor(rsaRetryDelay, schema.Overloaded, "%s has a backlog of %d RSA certificates, and the host's share is full", f.Name, f.rsaBacklog.GetTotal())
 }
 
-func (f *Frontend) releaseRSABacklog(s *submission) {
-	if s.isInRSABacklog {
-		s.isInRSABacklog = false
-		f.rsaBacklog.Release(s.Verified.Author, 1)
-	}
-}
+func (f *Frontend) releaseRSABacklog(s *submission) { f.rsaBacklog.Release(s.Verified.Author, 1) }
 
 // signWithRSA reads the entry, since only that names the root.
 func (c *completion) signWithRSA(s *submission) {

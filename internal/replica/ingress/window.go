@@ -76,8 +76,13 @@ func (f *Frontend) moveToWindow(s *submission) {
 		f.dropSubmission(s)
 		return
 	}
+	if !s.usesRSA() {
+		f.windowRequests++
+	} else if refusal := f.reserveRSABacklog(s); refusal != nil {
+		f.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
+		return
+	}
 	s.inWindow, s.forwardedAt = true, f.Scheduler.Now()
-	f.windowRequests++
 	switch {
 	case isLogged:
 		s.isReplay = !f.completion.isFailover(s, index)
