@@ -459,6 +459,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A committed certificate request got "no quorum" once its root was retired](roots/signing-resubmit-retired-root.md)
 - [Calls for the next CRL could block the loop of a relay or a replica](roots/waiting-calls-block-the-loop.md)
 - [RSA requests made a replica busy, which halved its RSA signers](roots/rsa-backlog-counts-as-load.md)
+- [An unenrolled key could fill the RSA backlog with replays](roots/rsa-replays-fill-the-backlog.md)
 
 ## Storage
 

@@ -42,10 +42,14 @@ func getBacklogCharge(account admission.Account, encoded []byte) int {
 	return max(len(encoded), minBacklogCharge)
 }
 
-// A backlog divides maxBacklogBytes among direct accounts and relays, and what a relay may hold among its accounts.
+// A backlog divides a capacity among direct accounts and relays, and what a relay may hold among its accounts.
 type backlog struct {
 	total   fairshare.Budget[admission.Payer]
 	byRelay map[admission.Account]*fairshare.Budget[admission.Account]
+}
+
+func newBacklog() backlog {
+	return backlog{byRelay: map[admission.Account]*fairshare.Budget[admission.Account]{}}
 }
 
 // getShare returns the key of payer in backlog.total.
@@ -56,24 +60,22 @@ func getShare(payer admission.Payer) admission.Payer {
 	return payer
 }
 
-func (b *backlog) reserve(payer admission.Payer, encoded []byte) bool {
-	charge := getBacklogCharge(payer.Account, encoded)
+func (b *backlog) reserve(payer admission.Payer, charge, capacity int) bool {
 	if payer.Relay == "" {
-		return b.total.Reserve(payer, charge, maxBacklogBytes)
+		return b.total.Reserve(payer, charge, capacity)
 	}
 	accounts := b.byRelay[payer.Relay]
 	if accounts == nil {
 		accounts = new(fairshare.Budget[admission.Account])
 	}
-	if !accounts.Reserve(payer.Account, charge, (maxBacklogBytes-b.total.GetTotal()+accounts.GetTotal())/2) {
+	if !accounts.Reserve(payer.Account, charge, (capacity-b.total.GetTotal()+accounts.GetTotal())/2) {
 		return false
 	}
 	b.byRelay[payer.Relay] = accounts
-	return b.total.Reserve(getShare(payer), charge, maxBacklogBytes) // It has room for all of the capacity of accounts.
+	return b.total.Reserve(getShare(payer), charge, capacity) // It has room for all of the capacity of accounts.
 }
 
-func (b *backlog) release(payer admission.Payer, encoded []byte) {
-	charge := getBacklogCharge(payer.Account, encoded)
+func (b *backlog) release(payer admission.Payer, charge int) {
 	b.total.Release(getShare(payer), charge)
 	if accounts := b.byRelay[payer.Relay]; accounts != nil {
 		if accounts.Release(payer.Account, charge); accounts.GetTotal() == 0 {
@@ -84,7 +86,7 @@ func (b *backlog) release(payer admission.Payer, encoded []byte) {
 
 // reserveBacklog charges payer for one waiter of the request encoded.
 func (f *Frontend) reserveBacklog(payer admission.Payer, encoded []byte) *schema.Refusal {
-	if f.backlog.reserve(payer, encoded) {
+	if f.backlog.reserve(payer, getBacklogCharge(payer.Account, encoded), maxBacklogBytes) {
 		return nil
 	}
 	retryAfter := min(max(f.EstimateWait()/4, time.Second), 10*time.Second)
@@ -107,7 +109,7 @@ func (f *Frontend) chargeAuthor(s *submission) *schema.Refusal {
 		if refusal != nil {
 			return refusal
 		}
-		f.backlog.release(unenrolled.payer, s.Encoded)
+		f.backlog.release(unenrolled.payer, getBacklogCharge(unenrolledAccount, s.Encoded))
 		unenrolled.payer = payer
 	}
 	return nil

@@ -63,7 +63,7 @@ func (e *waitEstimator) estimateWait(now time.Duration, backlog int) time.Durati
 // their own account's limit, since they delay nobody else. Nor does the RSA backlog.
 func (f *Frontend) countLoad() int {
 	refusedCount := len(f.unconfirmed) + len(f.confirming)
-	return max(0, len(f.submissions)-refusedCount-f.rsaBacklog.GetTotal()-f.arrivals.CountThrottled()-f.controlQueue.CountThrottled()-f.queue.CountThrottled())
+	return max(0, len(f.submissions)-refusedCount-f.rsaBacklog.total.GetTotal()-f.arrivals.CountThrottled()-f.controlQueue.CountThrottled()-f.queue.CountThrottled())
 }
 
 func (f *Frontend) hasBacklog() bool { return f.queue.Len() > f.queue.CountThrottled() }

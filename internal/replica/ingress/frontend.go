@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/consensus/admission"
@@ -71,7 +70,7 @@ type Frontend struct {
 	submissions map[schema.Hash]*submission
 	backlog     backlog
 	// rsaBacklog counts the RSA requests in the window, which windowRequests omits.
-	rsaBacklog fairshare.Budget[schema.PublicKey]
+	rsaBacklog backlog
 
 	arrivals   admission.SharedQueue[*submission]
 	admitting  sched.DeferredCall
@@ -111,7 +110,7 @@ type Counters struct {
 
 // Init prepares an empty Frontend.
 func (f *Frontend) Init(config Config) {
-	f.Config, f.backlog.byRelay = config, map[admission.Account]*fairshare.Budget[admission.Account]{}
+	f.Config, f.backlog, f.rsaBacklog = config, newBacklog(), newBacklog()
 	f.completion = completion{Config: &f.Config, finishSubmission: f.finishSubmission}
 }
 
@@ -147,6 +146,8 @@ type submission struct {
 	tickets []*admission.Ticket[*submission]
 	// isReplay says that it was in the log before it entered the window, and is no failover.
 	isReplay bool
+	// rsaPayer holds its slot in the RSA backlog.
+	rsaPayer admission.Payer
 
 	timing
 	inWindow, executed bool
@@ -207,7 +208,7 @@ func (f *Frontend) addWaiter(encoded []byte, from *waiter) *submission {
 	if len(f.submissions) == 0 {
 		f.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
 	}
-	if len(f.submissions) == f.rsaBacklog.GetTotal() {
+	if len(f.submissions) == f.rsaBacklog.total.GetTotal() {
 		f.estimator.resume(f.Scheduler.Now())
 	}
 	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, priority: schema.PriorityService, arrivedAt: f.Scheduler.Now()}
@@ -225,7 +226,7 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 	f.releaseTickets(s, s.executed && !s.isReplay)
 	if s.inWindow {
 		if s.inWindow = false; s.usesRSA() {
-			f.releaseRSABacklog(s)
+			f.rsaBacklog.release(s.rsaPayer, 1)
 		} else {
 			f.windowRequests--
 			f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, f.getNetworkTime())
@@ -245,7 +246,7 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 		if w.client == nil {
 			w.reply(reply)
 		} else {
-			f.backlog.release(w.payer, s.Encoded)
+			f.backlog.release(w.payer, getBacklogCharge(w.payer.Account, s.Encoded))
 			w.client.finishCall(w, reply)
 		}
 	}

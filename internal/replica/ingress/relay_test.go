@@ -109,13 +109,13 @@ func TestBacklogLeavesRoomForOtherHostsAndRelays(t *testing.T) {
 	f, request := newFixture(t), make([]byte, schema.MaxRequestLength)
 	b := &f.frontend.backlog
 	for index := range 100 {
-		for b.reserve(admission.Payer{Relay: "flooding", Account: admission.Account(fmt.Sprint(index))}, request) {
+		for b.reserve(admission.Payer{Relay: "flooding", Account: admission.Account(fmt.Sprint(index))}, len(request), maxBacklogBytes) {
 		}
 		if index == 0 && b.total.GetTotal() > maxBacklogBytes/4 {
 			t.Errorf("one host of a relay holds %d bytes, expected at most %d", b.total.GetTotal(), maxBacklogBytes/4)
 		}
 	}
-	if total := b.total.GetTotal(); total > maxBacklogBytes/2 || !b.reserve(admission.Payer{Relay: "other", Account: "0"}, request) {
+	if total := b.total.GetTotal(); total > maxBacklogBytes/2 || !b.reserve(admission.Payer{Relay: "other", Account: "0"}, len(request), maxBacklogBytes) {
 		t.Errorf("one relay holds %d bytes, expected at most %d and room for another", total, maxBacklogBytes/2)
 	}
 }

@@ -17,15 +17,16 @@ func (s *submission) usesRSA() bool {
 	return isIssue && issue.UsesRSA
 }
 
-// reserveRSABacklog refuses before the log what the RSA signers could not finish soon. No host can fill the backlog.
+// reserveRSABacklog refuses before the log what the RSA signers could not finish soon. It charges a caller and not
+// the author, whose logged requests anyone can replay. No caller and no relay can fill the backlog.
 func (f *Frontend) reserveRSABacklog(s *submission) *schema.Refusal {
-	if f.rsaBacklog.Reserve(s.Verified.Author, 1, rsaissuer.MaxBacklog) {
-		return nil
+	for _, w := range s.waiters {
+		if s.rsaPayer = w.payer; f.rsaBacklog.reserve(w.payer, 1, rsaissuer.MaxBacklog) {
+			return nil
+		}
 	}
-	return protocol.RefuseFor(rsaRetryDelay, schema.Overloaded, "%s has a backlog of %d RSA certificates, and the host's share is full", f.Name, f.rsaBacklog.GetTotal())
+	return protocol.RefuseFor(rsaRetryDelay, schema.Overloaded, "%s has a backlog of %d RSA certificates, and the host's share is full", f.Name, f.rsaBacklog.total.GetTotal())
 }
-
-func (f *Frontend) releaseRSABacklog(s *submission) { f.rsaBacklog.Release(s.Verified.Author, 1) }
 
 // signWithRSA reads the entry, since only that names the root.
 func (c *completion) signWithRSA(s *submission) {

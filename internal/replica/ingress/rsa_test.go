@@ -63,3 +63,26 @@ func TestRSABacklogIsNoLoadForOtherRequests(t *testing.T) {
 		t.Errorf("the estimated wait is %v, the load %d and the window %d, expected those of one request", wait, f.frontend.countLoad(), f.frontend.windowRequests)
 	}
 }
+
+func TestReplaysDoNotFillTheRSABacklog(t *testing.T) {
+	for _, caller := range []string{"unknown", "relay-0"} {
+		t.Run(caller, func(t *testing.T) {
+			f, _, logged := newRSAFixture(t)
+			client := f.frontend.NewClient(getKey(caller))
+			for index, request := range logged {
+				f.submitRelayed(client, uint64(index), fmt.Sprint("host-", index), request.Marshal())
+			}
+			f.Clock.RunFor(time.Second)
+			f.replies = nil
+			f.submitAs("host-0", f.Source.Sign("host-0", logged[0].Operation).Marshal())
+			if f.Clock.RunFor(time.Millisecond); len(f.forwarded) != 1 {
+				t.Errorf("the new request of an author was not forwarded, and has the replies %v", f.replies)
+			}
+			f.quorumRefusal = schema.Refuse(schema.Unavailable, "no quorum")
+			f.frontend.ReviewSubmissions()
+			if f.requireEmptyBacklog(t); f.frontend.rsaBacklog.total.GetTotal() != 0 {
+				t.Errorf("the RSA backlog has %d requests, expected 0", f.frontend.rsaBacklog.total.GetTotal())
+			}
+		})
+	}
+}
