@@ -460,6 +460,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Calls for the next CRL could block the loop of a relay or a replica](roots/waiting-calls-block-the-loop.md)
 - [RSA requests made a replica busy, which halved its RSA signers](roots/rsa-backlog-counts-as-load.md)
 - [An unenrolled key could fill the RSA backlog with replays](roots/rsa-replays-fill-the-backlog.md)
+- [An unenrolled key could occupy the RSA signers with old CRLs](roots/rsa-old-lists-starve-certificates.md)
 
 ## Storage
 

@@ -11,6 +11,9 @@ import (
 // A revocationHistory keeps the lists of the last two publications, and earlier ones within these bounds.
 const maxHistoryLists, maxHistoryBytes = 1024, 32 << 20
 
+// maxRecentLists bounds the lists whose RSA signatures a call can request, to a fraction of what a signer queues for one peer.
+const maxRecentLists = 32
+
 // A revocationHistory holds the TBSCertList of each recently executed CRL. A list can so be signed
 // after the next has replaced it. It is safe for concurrent use.
 type revocationHistory struct {
@@ -58,9 +61,9 @@ func (h *revocationHistory) findTBS(hash schema.Hash) []byte {
 	return list.JoinTBS()
 }
 
-// hasPublication reports whether findTBS has the lists with the CRL number index.
-func (h *revocationHistory) hasPublication(index int64) bool {
+// isRecent reports whether one of the last maxRecentLists lists has the CRL number index.
+func (h *revocationHistory) isRecent(index int64) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return slices.ContainsFunc(h.lists, func(list executedList) bool { return list.publicationIndex == index })
+	return slices.ContainsFunc(h.lists[max(0, len(h.lists)-maxRecentLists):], func(list executedList) bool { return list.publicationIndex == index })
 }

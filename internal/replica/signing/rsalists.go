@@ -11,11 +11,12 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// maxRSASignatures bounds the cache of signatures on CRLs, and maxRSAWaiters the calls that wait for one.
-const maxRSASignatures, maxRSAWaiters = 256, 1 << 14
+// maxRSAWaiters bounds the calls that wait for the signature of a CRL.
+const maxRSAWaiters = 1 << 14
 
 // rsaLists holds the CRLs of RSA roots. They are signed apart from a publication, which so needs no RSA share.
 type rsaLists struct {
+	// signatures outlasts each recent publication, so no caller can have one signed twice.
 	signatures  map[rsaissuer.Target][]byte
 	waiterCount int
 	// byName has the latest DER CRL of each root, by its name below a distribution point.
@@ -29,8 +30,8 @@ type rsaLists struct {
 func (r *RevocationCache) ServeRSASignature(call *protocol.GetRSASignature, reply func(protocol.Message)) *schema.Refusal {
 	target := rsaissuer.Target{Root: call.Root, Index: call.ListIndex}
 	switch {
-	case !r.IsResumed() || call.ListIndex >= r.Committer.GetView().LogSize() || !r.Signer.history.hasPublication(call.ListIndex):
-		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s has no revocation list with index %d", r.Name, call.ListIndex)
+	case !r.IsResumed() || call.ListIndex >= r.Committer.GetView().LogSize() || !r.Signer.history.isRecent(call.ListIndex):
+		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s has no recent revocation list with index %d", r.Name, call.ListIndex)
 	case r.rsa.waiterCount == maxRSAWaiters:
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "%d calls wait for an RSA signature", maxRSAWaiters)
 	}
@@ -51,10 +52,8 @@ func (r *RevocationCache) signRSAList(target rsaissuer.Target, done func([]byte,
 		return
 	}
 	r.Signer.SignRSA(target, target.Index >= r.served.GetIndex(), func(signature []byte, err error) {
-		if len(r.rsa.signatures) == maxRSASignatures {
-			maps.DeleteFunc(r.rsa.signatures, func(cached rsaissuer.Target, _ []byte) bool { return cached.Index != r.rsa.signedIndexes[cached.Root] })
-		}
-		if err == nil {
+		if err == nil && r.rsa.signatures[target] == nil {
+			maps.DeleteFunc(r.rsa.signatures, func(cached rsaissuer.Target, _ []byte) bool { return !r.Signer.history.isRecent(cached.Index) })
 			r.rsa.signatures[target] = signature
 		}
 		done(signature, err)
@@ -72,7 +71,7 @@ func (r *RevocationCache) signLatestRSALists() {
 	})
 	for _, key := range view.ListRSAKeys() {
 		root := key.Issuer.Root
-		if latest == nil || key.Issuer.Name == "" || r.rsa.isSigning[root] || r.rsa.signedIndexes[root] == latest.Index || !r.Signer.history.hasPublication(latest.Index) || !r.HasQuorum() {
+		if latest == nil || key.Issuer.Name == "" || r.rsa.isSigning[root] || r.rsa.signedIndexes[root] == latest.Index || !r.Signer.history.isRecent(latest.Index) || !r.HasQuorum() {
 			continue
 		}
 		r.rsa.isSigning[root] = true
