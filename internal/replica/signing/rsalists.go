@@ -32,7 +32,7 @@ func (r *RevocationCache) ServeRSASignature(call *protocol.GetRSASignature, repl
 	switch {
 	case !r.IsResumed() || call.ListIndex >= r.Committer.GetView().LogSize() || !r.Signer.history.isRecent(call.ListIndex):
 		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s has no recent revocation list with index %d", r.Name, call.ListIndex)
-	case r.rsa.waiterCount == maxRSAWaiters:
+	case r.rsa.waiterCount >= maxRSAWaiters && r.rsa.signatures[target] == nil:
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "%d calls wait for an RSA signature", maxRSAWaiters)
 	}
 	r.rsa.waiterCount++

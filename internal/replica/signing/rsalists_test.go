@@ -45,3 +45,16 @@ func TestCallersCauseSignaturesOnlyOfRecentLists(t *testing.T) {
 		t.Errorf("the calls have started %d signatures, expected at most %d", count, rsaissuer.MaxBacklog)
 	}
 }
+
+func TestWaitingCallsDoNotBlockACachedSignature(t *testing.T) {
+	cache, _, calls := newRSAListCache(t, 2)
+	for range maxRSAWaiters {
+		_ = cache.ServeRSASignature(calls[0], func(protocol.Message) {})
+	}
+	cache.rsa.signatures[rsaissuer.Target{Root: calls[1].Root, Index: calls[1].ListIndex}] = []byte{1}
+	var reply protocol.Message
+	refusal := cache.ServeRSASignature(calls[1], func(message protocol.Message) { reply = message })
+	if _, isSignature := reply.(*protocol.RSASignature); !isSignature {
+		t.Errorf("the reply is %v and the refusal %v, expected the signature", reply, refusal)
+	}
+}
