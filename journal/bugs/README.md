@@ -462,6 +462,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An unenrolled key could fill the RSA backlog with replays](roots/rsa-replays-fill-the-backlog.md)
 - [An unenrolled key could occupy the RSA signers with old CRLs](roots/rsa-old-lists-starve-certificates.md)
 - [Calls for a root that cannot sign blocked the CRL of another](roots/rsa-waiters-block-cached-signature.md)
+- [Two liars could take most of the RSA signers' time](roots/rsa-liars-take-the-signers-time.md)
 
 ## Storage
 

@@ -4,13 +4,11 @@
 // Invariants:
 //   - A holder releases a share only for a digest that Config.LoadDigest has derived. A challenge releases none.
 //   - Only a verified signature is returned. A member that sends a wrong share delays one coordinator once per challengeLifetime.
-//   - Each peer has a bounded queue, the queues take turns, and at most maxWorkers shares are computed at a time.
+//   - Each peer has a bounded queue, the queues share the workers' time equally, and at most maxWorkers shares are computed at a time.
 package rsaissuer
 
 import (
 	"io"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -77,7 +75,7 @@ func New(config Config) *Issuer {
 	return &Issuer{
 		Config:      config,
 		coordinator: coordinator{jobs: map[Target]*job{}, challenges: map[schema.MemberID]*challenge{}},
-		signer:      signer{queues: map[schema.MemberID][]task{}, shares: map[shareKey][]byte{}},
+		signer:      signer{queues: map[schema.MemberID][]task{}, usages: map[schema.MemberID]time.Duration{}, shares: map[shareKey][]byte{}},
 	}
 }
 
@@ -104,8 +102,4 @@ func (i *Issuer) sendMessage(to schema.MemberID, m message) {
 	} else {
 		i.Send(to, payload)
 	}
-}
-
-func listSortedKeys[V any](byMember map[schema.MemberID]V) []schema.MemberID {
-	return slices.Sorted(maps.Keys(byMember))
 }

@@ -173,3 +173,42 @@ func FuzzMessage(f *testing.F) {
 		}
 	})
 }
+
+// In a timedScheduler, each job takes jobDuration, unless its work changes that.
+type timedScheduler struct {
+	*sched.Virtual
+	jobDuration time.Duration
+}
+
+func (s *timedScheduler) Go(_ sched.Class, work, done func()) {
+	s.jobDuration = 2 * time.Millisecond
+	work()
+	s.After(s.jobDuration, done)
+}
+
+func TestPeersWithSlowTasksGetOnlyTheirShareOfTheTime(t *testing.T) {
+	t.Parallel()
+	const firstListIndex = 500
+	c := newTestCluster()
+	signer, scheduler, shareCount := c.issuers[1], &timedScheduler{Virtual: c.Virtual}, 0
+	signer.Scheduler, signer.LoadDigest = scheduler, func(target Target) (thresholdrsa.Digest, error) {
+		if target.Index >= firstListIndex {
+			scheduler.jobDuration = 50 * time.Millisecond // A CRL of 25 MB is copied and hashed.
+		}
+		return makeDigest(target.Index), nil
+	}
+	signer.Send = func(to schema.MemberID, _ []byte) {
+		if to == 2 {
+			shareCount++
+		}
+	}
+	for index := range int64(maxQueueLength) {
+		for peer, firstIndex := range []int64{2: 0, 3: firstListIndex, 4: firstListIndex}[2:] {
+			_ = signer.Receive(schema.MemberID(peer+2), messages.Marshal(&shareRequest{Target: Target{1, firstIndex + index}}))
+		}
+	}
+	// A third of the time of two workers suffices for 83 shares.
+	if c.RunFor(500 * time.Millisecond); shareCount < 60 {
+		t.Errorf("the correct peer has got %d shares, expected at least 60", shareCount)
+	}
+}

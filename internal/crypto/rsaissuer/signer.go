@@ -2,8 +2,10 @@ package rsaissuer
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/subtle"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,8 +39,11 @@ type shareKey struct {
 }
 
 type signer struct {
-	queues      map[schema.MemberID][]task
-	lastServed  schema.MemberID
+	queues map[schema.MemberID][]task
+	// usages has the workers' time that each peer's tasks have taken. A peer that has been idle resumes from startUsage,
+	// the usage at the start of the latest task. One task for a long CRL takes as long as many for certificates.
+	usages      map[schema.MemberID]time.Duration
+	startUsage  time.Duration
 	workerCount int
 	shares      map[shareKey][]byte
 }
@@ -66,26 +71,30 @@ func (i *Issuer) ResumeTasks() {
 		}
 		if key := i.FindKey(next.target.Root); key != nil && key.Share != nil {
 			i.workerCount++
+			i.startUsage = max(i.startUsage, i.usages[from])
+			i.usages[from] = i.startUsage + 1 // Peers with equal usages alternate.
+			startedAt := i.Scheduler.Now()
 			i.runTask(from, key, next, func() {
 				i.workerCount--
+				i.usages[from] += i.Scheduler.Now() - startedAt
 				i.ResumeTasks()
 			})
 		}
 	}
 }
 
-// takeTask returns the first available task of the peer that follows the one last served.
+// takeTask returns the first available task of the peer with the least usage that has one.
 func (i *Issuer) takeTask() (from schema.MemberID, next task, found bool) {
 	if len(i.queues) == 0 {
 		return 0, next, false
 	}
-	peers := listSortedKeys(i.queues)
-	first, _ := slices.BinarySearch(peers, i.lastServed+1)
-	for _, peer := range slices.Concat(peers[first:], peers[:first]) {
-		queue := slices.DeleteFunc(i.queues[peer], func(queued task) bool { return queued.deadline < i.Scheduler.Now() })
+	peers, now := slices.Sorted(maps.Keys(i.queues)), i.Scheduler.Now()
+	slices.SortStableFunc(peers, func(a, b schema.MemberID) int { return cmp.Compare(i.usages[a], i.usages[b]) })
+	for _, peer := range peers {
+		queue := slices.DeleteFunc(i.queues[peer], func(queued task) bool { return queued.deadline < now })
 		index := slices.IndexFunc(queue, func(queued task) bool { return queued.claim != nil || i.IsAvailable(queued.target.Index) })
 		if index >= 0 {
-			from, next, found, i.lastServed = peer, queue[index], true, peer
+			from, next, found = peer, queue[index], true
 			queue = slices.Delete(queue, index, index+1)
 		}
 		if i.queues[peer] = queue; len(queue) == 0 {
