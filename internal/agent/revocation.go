@@ -155,7 +155,8 @@ type RevocationListStatus struct {
 	Index      int64     `json:"index"`
 	ThisUpdate time.Time `json:"this_update"`
 	NextUpdate time.Time `json:"next_update"`
-	// Current says that a quorum has confirmed, in the last 5 seconds, that no newer CRL exists.
+	// Current says that a quorum has confirmed, in the last 5 seconds, that no newer CRL exists. If an instance trusts
+	// the RSA roots, the agent also holds that CRL of each.
 	Current bool `json:"current"`
 }
 
@@ -172,6 +173,9 @@ func (a *agent) getRevocationListStatus() (status RevocationListStatus, err erro
 		if err == nil && !part.NextUpdate.IsZero() && time.Now().After(part.NextUpdate) {
 			err = fmt.Errorf("the CRL expired at %s; its issuer is %q", part.NextUpdate.Format(time.RFC3339), part.Issuer)
 		}
+	}
+	if revocation.LacksRSAList(revocation.WithRSA(list)) && slices.ContainsFunc(a.instances.listInstances(), func(i *instance) bool { return i.service.TrustsRSA() }) {
+		isCurrent = false
 	}
 	return RevocationListStatus{list.Number.Int64(), list.ThisUpdate, list.NextUpdate, isCurrent}, err
 }

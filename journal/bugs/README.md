@@ -463,6 +463,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An unenrolled key could occupy the RSA signers with old CRLs](roots/rsa-old-lists-starve-certificates.md)
 - [Calls for a root that cannot sign blocked the CRL of another](roots/rsa-waiters-block-cached-signature.md)
 - [Two liars could take most of the RSA signers' time](roots/rsa-liars-take-the-signers-time.md)
+- [The agent reported an outdated RSA CRL as current](roots/rsa-outdated-list-reported-current.md)
 
 ## Storage
 
