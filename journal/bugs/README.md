@@ -104,6 +104,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A repeated withdrawal removed a later registration after a certificate request](recovery/restore-withdrawal-removes-later-registration.md)
 - [After a second restore the members accepted a mirror of a dropped branch](recovery/skips-dropped-mirror-restores.md)
 - [A second restore lost the record that lets hosts drop an epoch link](recovery/skips-second-restore-disconnects-hosts.md)
+- [Consul's API served the endpoints of a dropped branch as fresh](recovery/consul-cache-keeps-dropped-branch.md)
 
 ## Agent and credential files
 

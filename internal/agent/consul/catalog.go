@@ -104,12 +104,17 @@ func (c *Catalog) watchSyncs() <-chan struct{} {
 	return c.synced
 }
 
+// isLaterHead holds if other is nil. After an admin recovery of a loss of unknown size, the log can be shorter than its dropped branch.
+func isLaterHead(head, other *schema.Head) bool {
+	return other == nil || cmp.Or(cmp.Compare(head.Seal.Generation, other.Seal.Generation), cmp.Compare(head.Size, other.Size)) > 0
+}
+
 func (c *Catalog) getDatacenter(request *http.Request) string {
 	return cmp.Or(config.NormalizeName(request.URL.Query().Get("dc")), c.Datacenter)
 }
 
 // serveBlockingQuery returns the result of read once its index differs from the caller's, or at the end of the caller's wait.
-// An index is the log size at which this agent first saw the result, so it grows with each change.
+// An index is the log size at which this agent first saw the result, so it grows with each change, except at a recovery.
 func serveBlockingQuery[T any](c *Catalog, response http.ResponseWriter, request *http.Request, read func(context.Context) (T, int64, error)) (result T, err error) {
 	knownIndex, wait, err := parseBlockingParameters(request)
 	if err != nil {

@@ -118,16 +118,17 @@ func (c *Catalog) readService(ctx context.Context, service, datacenter string) (
 	cache := c.getServiceCache(service)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.head == nil || head.Size > cache.head.Size { // A later head is fresh too.
-		if err := cache.update(sections, head); err != nil {
-			return nil, 0, err
-		}
+	if err := cache.update(sections, head); err != nil {
+		return nil, 0, err
 	}
 	result := cache.byDatacenter[datacenter]
 	return result.entries, cmp.Or(result.index, cache.firstIndex), nil
 }
 
 func (s *serviceCache) update(sections [3][]schema.Endpoint, head *schema.Head) error {
+	if !isLaterHead(head, s.head) { // A later head is fresh too.
+		return nil
+	}
 	if s.head == nil || !slices.EqualFunc(sections[:], s.sections[:], slices.Equal) {
 		details, err := nametrie.JoinDetails(sections[2])
 		if err != nil {

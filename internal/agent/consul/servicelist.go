@@ -26,10 +26,11 @@ type serviceList struct {
 	mutex  sync.Mutex
 	stop   func()
 	usedAt time.Time
-	// The other fields describe leaves, which is the trie under a head of size. FirstIndex is that of an unknown datacenter.
-	leaves           trie.Trie
-	size, firstIndex int64
-	datacenters      map[string]*datacenterList
+	// The other fields describe leaves, which is the trie under head. FirstIndex is that of an unknown datacenter.
+	leaves      trie.Trie
+	head        *schema.Head
+	firstIndex  int64
+	datacenters map[string]*datacenterList
 }
 
 type datacenterList struct {
@@ -46,7 +47,7 @@ func (l *serviceList) stopMirror(minIdleTime time.Duration) {
 	if l.stop != nil && time.Since(l.usedAt) >= minIdleTime {
 		l.mirror.Store(nil)
 		l.stop()
-		l.stop, l.leaves, l.size, l.firstIndex, l.datacenters = nil, trie.Trie{}, 0, 0, nil
+		l.stop, l.leaves, l.head, l.firstIndex, l.datacenters = nil, trie.Trie{}, nil, 0, nil
 	}
 }
 
@@ -86,10 +87,10 @@ func (c *Catalog) updateList(ctx context.Context, read func(*serviceList)) (isFi
 	}
 	leaves, status := l.mirror.Load().GetMirror()
 	if status.TTL == 0 {
-		return l.size == 0 && c.GetResolver().Status().TTL > 0, cmp.Or(status.Err, names.ErrNotFresh)
+		return l.head == nil && c.GetResolver().Status().TTL > 0, cmp.Or(status.Err, names.ErrNotFresh)
 	}
-	if status.Head.Size > l.size {
-		if err := l.applyChanges(leaves, status.Head.Size); err != nil {
+	if isLaterHead(status.Head, l.head) {
+		if err := l.applyChanges(leaves, status.Head); err != nil {
 			return false, err
 		}
 	}
@@ -98,7 +99,7 @@ func (c *Catalog) updateList(ctx context.Context, read func(*serviceList)) (isFi
 }
 
 // applyChanges takes time in proportion to the changed leaves, and to the details of their services.
-func (l *serviceList) applyChanges(next trie.Trie, size int64) error {
+func (l *serviceList) applyChanges(next trie.Trie, head *schema.Head) error {
 	// changed has the datacenters in which a service may have appeared, ended, or changed its tags.
 	changed := map[string]map[string]bool{}
 	for difference, tries := range map[int][2]trie.Trie{1: {next, l.leaves}, -1: {l.leaves, next}} {
@@ -120,14 +121,14 @@ func (l *serviceList) applyChanges(next trie.Trie, size int64) error {
 			changed[leaf.Service][leaf.Datacenter] = true
 		}
 	}
-	l.leaves, l.size, l.firstIndex = next, size, cmp.Or(l.firstIndex, size)
+	l.leaves, l.head, l.firstIndex = next, head, cmp.Or(l.firstIndex, head.Size)
 	for service, datacenters := range changed {
 		tags, err := listTags(next, service)
 		if err != nil {
 			return err
 		}
 		for datacenter := range datacenters {
-			l.datacenters[datacenter].setService(service, append([]string{}, slices.Sorted(maps.Keys(tags[datacenter]))...), size)
+			l.datacenters[datacenter].setService(service, append([]string{}, slices.Sorted(maps.Keys(tags[datacenter]))...), head.Size)
 		}
 	}
 	return nil
