@@ -14,10 +14,35 @@ Chromium, NSS, Java 11 and PostgreSQL's channel binding reject every certificate
 
 CIRCL's `tss/rsa` is deprecated, takes variable time and cannot verify a share. Secret exponents here go through `filippo.io/bigmod`.
 A share takes 4.1 ms and a combination 0.8 ms (`go test -bench Signature ./internal/crypto/thresholdrsa`, on a loaded machine).
-The code was written from a recollection of the paper, whose text was not at hand. Signatures equal those of `crypto/rsa` for every quorum, which checks the
-arithmetic but not the lengths in the proof.
+Signatures equal those of `crypto/rsa` for every quorum, which checks the arithmetic but not the lengths in the proof.
 
 A search for safe primes that sieves p and (p−1)/2 together by the primes below 2^20 found a key of 2,048 bits in 0.4 s and 0.9 s on four threads.
+
+## Comparison with Protocol 1
+
+The code was written from a recollection of the paper. A second reading had only the paper's abstract and the start of its introduction, so **nobody has compared the code with the paper's text**.
+It was compared line by line with three independent implementations:
+
+- A: `shoup.py` of github.com/oreparaz/shoup at 3724fd63, which is Protocol 1.
+- B: `PlayerSignerImpl.java` of NIC Chile's TsCrypto, a signer that cites the paper's first version, IBM RZ3121.
+- C: `key_share.go` of github.com/niclabs/tcrsa at 0b5046a7, a signer of the variant without Δ, with a proof of the same form.
+
+| Step | Here | Agrees with |
+|---|---|---|
+| Key | n = pq of safe primes, m = p'q', a prime e above l, de = 1 mod m | A |
+| Shares | f(0) = d, k−1 coefficients uniform below m, s_i = f(i) mod m | A |
+| Verification keys | a random square v, and v_i = v^s_i | A, which also checks that v is a unit. The chance of another is 2^−1023 |
+| Signature share | x^(2Δ·s_i), with Δ = l! | A, B |
+| Challenge | H'(v, x̃, v_i, x_i², v^r, x̃^r), with x̃ = x^(4Δ) | A; B also in the order. Here each has a fixed length, after a label |
+| Nonce r | L(n) + 2·L1 bits, with L1 = 128 | C, with L1 = 256. B takes L(n) + 3·L1. A takes r below n, which would not hide s_i·c |
+| Response | z = s_i·c + r over the integers | A, B, C. It fits its field: s_i·c < 2^(L(n)+L1), so r hides it within 2^−128 |
+| Verification | v^z·v_i^−c and x̃^z·x_i^−2c | A. A value without an inverse is refused here |
+| Combination | w = ∏ x_i^(2λ), y = w^a·x^b for 4Δ²·a + e·b = 1 | A |
+
+No difference in the arithmetic was found. Three things differ by design: the hash to x is the padding of PKCS #1 v1.5, proofs are sent only on demand, and five must sign although only two may be faulty.
+
+The last matters for the proof of security. As recalled, the paper proves Protocol 1 for k = t+1, and needs Protocol 2 to show that a forger must obtain k−t shares of correct members. With t = 4 the former says that
+nothing is signed for which *no* correct member has released a share. Septet needs no more, since each correct member releases a share only for an entry of its own log. No argument may rely on three correct members having done so.
 
 ## Wrong shares
 
