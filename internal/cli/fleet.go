@@ -25,6 +25,9 @@ import (
 // lateReportTimeout is how long the other members may take once a quorum has reported.
 const lateReportTimeout = 300 * time.Millisecond
 
+// maxReportedRate is far above the requests a second of any relay. It keeps the sum finite, as JSON requires.
+const maxReportedRate = 1e9
+
 // A fleetReport merges the unverified reports of the members.
 type fleetReport struct {
 	// Summary is the word of SummarySource.
@@ -110,7 +113,9 @@ func (f *fleetReport) mergeSummaries(reports []*memberReport) {
 	median, rates := reports[len(reports)/2], map[string]float64{}
 	for _, report := range reports {
 		for _, relay := range report.Relays {
-			rates[relay.Host] += relay.RequestRate
+			if relay.RequestRate > 0 && relay.RequestRate < maxReportedRate {
+				rates[relay.Host] += relay.RequestRate
+			}
 		}
 	}
 	f.Summary, f.SummarySource = median.Summary, median.member

@@ -263,6 +263,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`status` said that writes were refused while they committed](commands/status-unreachable-members-as-refused-writes.md)
 - [An unreadable `suspect-key` stopped every start](commands/unreadable-suspect-key.md)
 - [A URL was taken for a relative path](commands/url-taken-for-a-path.md)
+- [One member could make `septet fleet --json` fail](commands/fleet-infinite-request-rate.md)
 
 ## Consensus and log time
 
