@@ -202,6 +202,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Execution is a pipeline of three stages](executor-pipeline.md)
 - [Vector code without assembly](vector-code.md)
 - [A table for each key that a client trusts](client-verification.md)
+- [Storms after the arena, the pipeline and the vector code](storm-results.md)
 - [A replica's renewal inside a burst](renewal-in-a-burst.md)
 - [Keeping the load generator out of its own measurements](storm-generator.md)
 - [A storm that restarts one datacenter](restart-storm.md)
