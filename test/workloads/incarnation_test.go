@@ -293,8 +293,8 @@ func testKilledRelayLeavesTheLog(t *testing.T, cluster *harness.Cluster) {
 
 // The host may release 2,048 certificates at once and then one every 11 s, so the last releases stay pending for an hour.
 func testExhaustedReleaseQuotaDelaysNoWithdrawal(t *testing.T, cluster *harness.Cluster) {
-	const roundCount, instancesPerRound = 5, 500
-	cluster.RunSeptet("group", "set", "jobs", "--service", "*", "--network", "192.0.2.0/24", "--max-instances", "512").Expect(0)
+	const roundCount, instancesPerRound = 9, 250 // The last round exceeds the allowance of 2,048.
+	cluster.RunSeptet("group", "set", "jobs", "--service", "*", "--network", "192.0.2.0/24", "--max-instances", "256").Expect(0)
 	h := joinGroup(t, cluster, "jobs", "jobs", "dc1")
 	urgent := formatService("urgent", "a", "192.0.2.1:443")
 	h.configureAgent(urgent)
