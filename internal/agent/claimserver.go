@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/agent/claimapi"
+	"github.com/lomafreight/septet/internal/agent/consul"
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
@@ -138,6 +139,9 @@ func decodeClaimRequest(body io.Reader) (request claimapi.Request, service confi
 // holdInstance keeps service in the registry, and returns why the claim has ended.
 func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL bool, output *updateWriter) error {
 	name, update := service.InstanceName(), s.instances.newUpdate(claimSource)
+	if s.consulRegistry != nil && consul.IsInstanceID(name.Instance) { // The end of the claim would release the registration.
+		return refuseClaim(http.StatusConflict, "instance ID %s has the form that is reserved for registrations through Consul's API", name.Instance)
+	}
 	update.Upsert(service, 0)
 	if err := update.Commit(s.lifetime); err != nil {
 		return refuseClaim(http.StatusConflict, "%v", err)

@@ -516,6 +516,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Workload API, ACME and stock servers
 
+- [A claim released the instance of a Consul registration](connectors/claim-releases-consul-registration.md)
+- [Consul's API served dropped endpoints after a recovery](connectors/consul-reads-ignore-recovery.md)
 - [A hung state directory stops all ACME orders](connectors/acme-hung-account-directory.md)
 - [No ACME client can register while the state directory is very slow](connectors/acme-slow-disk-refuses-accounts.md)
 - [One instance's ACME accounts stopped the whole agent](connectors/connectors-acme-accounts-stop-agent.md)

@@ -241,3 +241,14 @@ func TestDevClusterServesConsulAPIAndClaims(t *testing.T) {
 	h.waitForScript(`. ./env; curl -sf -H "X-Consul-Token: $CONSUL_HTTP_TOKEN" "$CONSUL_HTTP_ADDR/v1/health/service/hello"`, 0, `"ID":"dev"`)
 	h.waitForScript(`. ./env; septet run any.thing -- sh -c 'ls $SEPTET_CREDENTIALS'`, 0, "key.pem")
 }
+
+func TestClaimCannotTakeAConsulRegistration(t *testing.T) {
+	cluster, _ := startClusterWithOptions(t, devcluster.Options{ServesAgentAPIs: true})
+	cluster.StartReadyAgent()
+	h := &host{t: t, cluster: cluster, directory: cluster.Path()}
+	h.waitForScript(`. ./env; test -n "$(septet run probe -- echo ready)" &&
+		curl -sf -X PUT -H "X-Consul-Token: $CONSUL_HTTP_TOKEN" "$CONSUL_HTTP_ADDR/v1/agent/service/register" -d '{"Name": "web", "Address": "127.0.0.2", "Port": 80}'`, 0)
+	h.waitForScript(". ./env; septet name lookup web", 0, "127.0.0.2:80")
+	h.runScript(`. ./env; septet run web --instance "$(septet name lookup web | grep -o 'c-[a-z0-9]*')" -- true`).Expect(3, "Consul")
+	h.runScript(". ./env; septet run web --instance c-1 -- true && septet name lookup web").Expect(0, "127.0.0.2:80")
+}

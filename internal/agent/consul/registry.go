@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -35,6 +36,13 @@ const (
 	maxServices, maxChecksPerService = 10_000, 64
 	maxOutputLength                  = 4 << 10
 )
+
+var instanceIDPattern = regexp.MustCompile(`^c-[a-z2-7]{16}$`)
+
+func generateInstanceID() string { return "c-" + strings.ToLower(rand.Text()[:16]) }
+
+// IsInstanceID reports whether id has the form that registrations get.
+func IsInstanceID(id string) bool { return instanceIDPattern.MatchString(id) }
 
 // A Cluster is the agent's client. No method but ChangeInstance blocks.
 type Cluster interface {
@@ -318,7 +326,7 @@ func (r *Registry) planChange(previous *registration, definition *serviceDefinit
 	}
 	if definition != nil {
 		if next.Definition, next.Address = *definition, address; next.Name.Service != definition.Name {
-			next.Name = schema.InstanceName{Service: definition.Name, Instance: "c-" + strings.ToLower(rand.Text()[:16])}
+			next.Name = schema.InstanceName{Service: definition.Name, Instance: generateInstanceID()}
 		}
 	}
 	for _, d := range added {
