@@ -240,6 +240,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Commands and status
 
+- [`septet run` passed on only eight signals](commands/run-drops-signals.md)
 - [Some commands exited with 0 although their output was not written](commands/cli-unwritten-output-exits-with-zero.md)
 - [A command exited before a slow write of its state file had ended](commands/command-exits-before-state-file.md)
 - [A killed `cert issue` left a new certificate beside the old key](commands/core-cert-issue-crash-mismatch.md)

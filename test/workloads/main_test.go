@@ -62,6 +62,7 @@ func TestWorkloads(t *testing.T) {
 		"WorkloadAPIStreamsRenewals":         testWorkloadAPIStreamsRenewals,
 		"WorkloadAPIDeniesUnmappedCaller":    testWorkloadAPIDeniesUnmappedCaller,
 		"RunGivesAnIdentityAndAName":         testRunGivesAnIdentityAndAName,
+		"RunPassesOnUncommonSignals":         testRunPassesOnUncommonSignals,
 		"RunSurvivesARestartOfTheAgent":      testRunSurvivesARestartOfTheAgent,
 		"RunRefusalsAffectNoOtherInstance":   testRunRefusalsAffectNoOtherInstance,
 		"RustlsAcceptsTheCertificates":       testRustlsAcceptsTheCertificates,

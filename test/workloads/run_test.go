@@ -116,6 +116,14 @@ func testRunGivesAnIdentityAndAName(t *testing.T, cluster *harness.Cluster) {
 	h.runScript("septet run report-a -- true; test ! -e " + second.credentials).Expect(0)
 }
 
+func testRunPassesOnUncommonSignals(t *testing.T, cluster *harness.Cluster) {
+	h := startClaimHost(t, cluster, "run-signals", "")
+	const realTimeSignal = syscall.Signal(37) // SIGRTMIN+3 stops a container with systemd.
+	for _, signal := range []syscall.Signal{syscall.SIGABRT, syscall.SIGPWR, syscall.SIGVTALRM, realTimeSignal} {
+		h.runScript(fmt.Sprintf(`septet run report-a -- sh -c 'trap "exit 7" %[1]d; kill -%[1]d $PPID; for i in $(seq 100); do sleep 0.1; done'`, signal)).Expect(7)
+	}
+}
+
 func testRunSurvivesARestartOfTheAgent(t *testing.T, cluster *harness.Cluster) {
 	h := startClaimHost(t, cluster, "run-restart", "")
 	kept, killed := h.startJob("kept", "report-kept --instance k --address 10.1.0.3:80"), h.startJob("killed", "report-killed --address 10.1.0.4:80")

@@ -17,15 +17,26 @@ import (
 
 var (
 	// terminalSignals reach every process of the terminal's foreground group.
-	terminalSignals  = []os.Signal{syscall.SIGINT, syscall.SIGQUIT, syscall.SIGWINCH}
-	forwardedSignals = append([]os.Signal{syscall.SIGHUP, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGALRM}, terminalSignals...)
+	terminalSignals = []os.Signal{syscall.SIGINT, syscall.SIGQUIT, syscall.SIGWINCH}
+	// ownSignals concern this process: those of job control, of its child and its output, and of the Go runtime.
+	ownSignals = []syscall.Signal{
+		syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGCONT, syscall.SIGCHLD, syscall.SIGPIPE, syscall.SIGURG, syscall.SIGPROF,
+	}
 )
+
+// getMaxSignal includes the real-time signals of Linux. Notify ignores a signal that cannot be caught.
+func getMaxSignal() syscall.Signal {
+	if runtime.GOOS == "linux" {
+		return 64
+	}
+	return 31
+}
 
 // runCommand passes on signals until command has ended, and returns its exit code as a shell would.
 func runCommand(ctx context.Context, command *exec.Cmd) (exitCode int, err error) {
-	signals := make(chan os.Signal, 4*len(forwardedSignals))
-	for _, forwarded := range forwardedSignals {
-		if !signal.Ignored(forwarded) { // The command inherits that, as under nohup.
+	signals := make(chan os.Signal, getMaxSignal())
+	for forwarded := syscall.Signal(1); forwarded <= getMaxSignal(); forwarded++ {
+		if !slices.Contains(ownSignals, forwarded) && !signal.Ignored(forwarded) { // The command inherits an ignored one, as under nohup.
 			signal.Notify(signals, forwarded)
 		}
 	}
