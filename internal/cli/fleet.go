@@ -25,8 +25,8 @@ import (
 // lateReportTimeout is how long the other members may take once a quorum has reported.
 const lateReportTimeout = 300 * time.Millisecond
 
-// maxReportedRate is far above the requests a second of any relay. It keeps the sum finite, as JSON requires.
-const maxReportedRate = 1e9
+// maxRelayRequestRate is far above any real rate, and keeps the sum of the reported ones finite.
+const maxRelayRequestRate = 1_000_000_000
 
 // A fleetReport merges the unverified reports of the members.
 type fleetReport struct {
@@ -47,6 +47,20 @@ type reportedRefusal struct {
 type memberReport struct {
 	fleetview.Report
 	member string
+}
+
+// decodeReport refuses a report that would leave the merged one without a JSON encoding. Go decodes time zones that it does not encode.
+func (m *memberReport) decodeReport(encoded []byte) error {
+	if err := json.Unmarshal(encoded, &m.Report); err != nil {
+		return err
+	}
+	for _, relay := range m.Relays {
+		if relay.RequestRate < 0 || relay.RequestRate > maxRelayRequestRate {
+			return fmt.Errorf("%s reports %g requests a second for a relay, expected 0 to %d", m.member, relay.RequestRate, maxRelayRequestRate)
+		}
+	}
+	_, err := json.Marshal(&m.Report)
+	return err
 }
 
 func newFleetCommand() *cobra.Command {
@@ -81,7 +95,7 @@ func (s *session) collectFleetReport(ctx context.Context, call *protocol.GetFlee
 		calls.Go(func() {
 			report := &memberReport{member: member.Name}
 			encoded, err := s.GetFleetReport(ctx, member.Name, call)
-			if errs[index] = cmp.Or(err, json.Unmarshal(encoded, &report.Report)); errs[index] != nil {
+			if errs[index] = cmp.Or(err, report.decodeReport(encoded)); errs[index] != nil {
 				return
 			}
 			if reports[index] = report; int(replyCount.Add(1)) == membership.Quorum() {
@@ -113,9 +127,7 @@ func (f *fleetReport) mergeSummaries(reports []*memberReport) {
 	median, rates := reports[len(reports)/2], map[string]float64{}
 	for _, report := range reports {
 		for _, relay := range report.Relays {
-			if relay.RequestRate > 0 && relay.RequestRate < maxReportedRate {
-				rates[relay.Host] += relay.RequestRate
-			}
+			rates[relay.Host] += relay.RequestRate
 		}
 	}
 	f.Summary, f.SummarySource = median.Summary, median.member

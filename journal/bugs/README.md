@@ -7,6 +7,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 - [A certificate before the RecordLoss kept a lost serial number valid](recovery/certificate-before-record-loss.md)
 - [Clock skew kept a client from repairing its chain after a recovery](recovery/clock-skew-blocks-chain-repair.md)
+- [Consul's API served the endpoints of a dropped branch as fresh](recovery/consul-cache-keeps-dropped-branch.md)
 - [Members accepted a dropped branch that was dated after its recovery](recovery/dropped-branch-dated-after-recovery.md)
 - [A dropped link kept an empty replica from rejoining](recovery/dropped-link-blocks-empty-replica.md)
 - [The request file of an earlier recovery reported a success](recovery/earlier-request-file-reports-success.md)
@@ -104,7 +105,6 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A repeated withdrawal removed a later registration after a certificate request](recovery/restore-withdrawal-removes-later-registration.md)
 - [After a second restore the members accepted a mirror of a dropped branch](recovery/skips-dropped-mirror-restores.md)
 - [A second restore lost the record that lets hosts drop an epoch link](recovery/skips-second-restore-disconnects-hosts.md)
-- [Consul's API served the endpoints of a dropped branch as fresh](recovery/consul-cache-keeps-dropped-branch.md)
 
 ## Agent and credential files
 
@@ -240,7 +240,6 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Commands and status
 
-- [`septet run` passed on only eight signals](commands/run-drops-signals.md)
 - [Some commands exited with 0 although their output was not written](commands/cli-unwritten-output-exits-with-zero.md)
 - [A command exited before a slow write of its state file had ended](commands/command-exits-before-state-file.md)
 - [A killed `cert issue` left a new certificate beside the old key](commands/core-cert-issue-crash-mismatch.md)
@@ -251,11 +250,13 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`doctor` passes a replica whose data directory belongs to root](commands/doctor-misses-root-owned-data.md)
 - [`doctor` passes a service file that every user can write](commands/doctor-misses-writable-service-file.md)
 - [`doctor` skips the files in a group-writable volume of root](commands/doctor-skips-group-writable-volume.md)
+- [One lying replica made `septet fleet --json` fail](commands/fleet-liar-breaks-json.md)
 - [Extensions, flags and filters were dropped silently](commands/further-input-dropped.md)
 - [One liar made `septet apply` fail on a valid file](commands/history-liar-fails-apply.md)
 - [`replica init` overwrote an existing member.toml](commands/known-init-overwrites-member-file.md)
 - [The margin ignored a pending membership](commands/margin-ignores-pending-membership.md)
 - [safe-to-stop judged an earlier membership](commands/members-safe-to-stop-uses-old-epoch.md)
+- [`septet run` passed on only eight signals](commands/run-drops-signals.md)
 - [Searches hid a gap in the log, and the entries of an alias](commands/searches-hide-gaps-and-aliases.md)
 - [Searches omitted instances, a host's requests and the admins](commands/searches-omit-rows.md)
 - [Passwords survived the masking of URLs](commands/secrets-outside-well-formed-urls.md)
@@ -264,7 +265,6 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`status` said that writes were refused while they committed](commands/status-unreachable-members-as-refused-writes.md)
 - [An unreadable `suspect-key` stopped every start](commands/unreadable-suspect-key.md)
 - [A URL was taken for a relative path](commands/url-taken-for-a-path.md)
-- [One member could make `septet fleet --json` fail](commands/fleet-infinite-request-rate.md)
 
 ## Consensus and log time
 
@@ -356,9 +356,9 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Concurrent calls turned rejections into unknown outcomes](client/outcomes-concurrent-rejection-unknown.md)
 - [A lagging replica helped to reject a valid read](client/outcomes-lagging-replica-rejects-read.md)
 - [After a recovery with a loss, one call committed twice](client/outcomes-loss-repeats-committed-call.md)
-- [The agent held back a renewed certificate while the written one expired](client/renewal-withheld-past-expiry.md)
 - [Relays that replayed old heads made every request expire](client/relays-old-heads-expire-requests.md)
 - [Relays that served a host's other requests held one beyond the bound](client/relays-withhold-one-request.md)
+- [The agent held back a renewed certificate while the written one expired](client/renewal-withheld-past-expiry.md)
 - [`request submit` reports no quorum for an operator's request that is valid for over an hour](client/request-operator-validity-no-quorum.md)
 - [After a partition a new call failed at once with an unknown outcome](client/requests-call-fails-after-partition.md)
 - [WaitForCredential deadlocked in OnIssue](client/requests-wait-in-onissue.md)
@@ -457,21 +457,20 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Replicas that restarted without a quorum served neither a CRL nor the roots](roots/roots-stale-crl-lost-at-restart.md)
 - [Raising the state version retires the active root](roots/roots-state-version-retires-active-root.md)
 - [A restarted Go identity preferred the initial bundle to that of its stored credential](roots/roots-stored-bundle-ignored.md)
+- [RSA requests made a replica busy, which halved its RSA signers](roots/rsa-backlog-counts-as-load.md)
+- [Two liars could take most of the RSA signers' time](roots/rsa-liars-take-the-signers-time.md)
+- [An unenrolled key could occupy the RSA signers with old CRLs](roots/rsa-old-lists-starve-certificates.md)
+- [The agent reported an outdated RSA CRL as current](roots/rsa-outdated-list-reported-current.md)
+- [An unenrolled key could fill the RSA backlog with replays](roots/rsa-replays-fill-the-backlog.md)
+- [Calls for a root that cannot sign blocked the CRL of another](roots/rsa-waiters-block-cached-signature.md)
 - [Retired host keys and replayed tickets got shares of a replica](roots/shares-of-retired-keys.md)
 - [A lying backup made a correct leader add about 400 seals a second](roots/signing-backup-adds-seals.md)
 - [A committed certificate request got "no quorum" once its root was retired](roots/signing-resubmit-retired-root.md)
 - [Calls for the next CRL could block the loop of a relay or a replica](roots/waiting-calls-block-the-loop.md)
-- [RSA requests made a replica busy, which halved its RSA signers](roots/rsa-backlog-counts-as-load.md)
-- [An unenrolled key could fill the RSA backlog with replays](roots/rsa-replays-fill-the-backlog.md)
-- [An unenrolled key could occupy the RSA signers with old CRLs](roots/rsa-old-lists-starve-certificates.md)
-- [Calls for a root that cannot sign blocked the CRL of another](roots/rsa-waiters-block-cached-signature.md)
-- [Two liars could take most of the RSA signers' time](roots/rsa-liars-take-the-signers-time.md)
-- [The agent reported an outdated RSA CRL as current](roots/rsa-outdated-list-reported-current.md)
 
 ## Storage
 
 - [A damaged copy of the epoch chain stayed damaged](storage/chain-copy-is-not-repaired.md)
-- [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
 - [One unreadable block of a tile file stopped every start](storage/core-bad-sector-crash-loop.md)
 - [Three errors of the log listener could be cached](storage/core-cacheable-errors.md)
 - [A confirmed revocation stayed above every checkpoint once the quorum was lost](storage/core-checkpoint-omits-committed.md)
@@ -496,6 +495,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [One liar made the correct members prune retained entries after a recovery](storage/pruning-liar-deletes-retained-entries.md)
 - [The auditor and the snapshot repair ignored a raised retention](storage/raised-retention-is-ignored.md)
 - [`log mirror --repair` kept a damaged page of the epoch chain](storage/repair-keeps-damaged-chain-page.md)
+- [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
 - [A lowered retention made replicas download one snapshot in a loop](storage/retention-lowered-refetches-snapshot.md)
 
 ## Tests and checkers
@@ -504,9 +504,10 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The chaos run counted a signed loss as a violation when a survivor lagged](testing/chaos-survivors-lag-at-the-loss.md)
 - [The history checker refused the revocation of a carried certificate](testing/checker-carried-certificate-revoked.md)
 - [The history checker let an unapplied recovery revoke kept certificates](testing/checker-unapplied-recovery-excuses-revocation.md)
+- [The history checker accepted every name root after a backlog](testing/name-roots-after-a-backlog.md)
+- [A new member lacked a bundle right after its activation](testing/new-member-skips-a-bundle-after-its-acknowledgement.md)
 - [State version 4 removed or renamed 240 tests](testing/replaced-tests-of-version-4.md)
 - [Seeded bugs that passed their named tests](testing/seeded-bugs-survive.md)
-- [The history checker accepted every name root after a backlog](testing/name-roots-after-a-backlog.md)
 - [Tests that could be skipped silently in CI](testing/silent-test-skips.md)
 - [Three failing seeds that were blamed on the simulator](testing/simulator-wrong-seeds.md)
 - [A test of the agent could not bind its status port](testing/test-status-port-in-use.md)
@@ -517,10 +518,9 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Workload API, ACME and stock servers
 
-- [A claim released the instance of a Consul registration](connectors/claim-releases-consul-registration.md)
-- [Consul's API served dropped endpoints after a recovery](connectors/consul-reads-ignore-recovery.md)
 - [A hung state directory stops all ACME orders](connectors/acme-hung-account-directory.md)
 - [No ACME client can register while the state directory is very slow](connectors/acme-slow-disk-refuses-accounts.md)
+- [A claim released the instance of a Consul registration](connectors/claim-releases-consul-registration.md)
 - [One instance's ACME accounts stopped the whole agent](connectors/connectors-acme-accounts-stop-agent.md)
 - [After a restart the ACME server deleted an account that was in use](connectors/connectors-acme-restart-evicts-used-account.md)
 - [The agent did not restore named ports](connectors/connectors-endpoint-options-not-restored.md)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/testing/sim"
+	"github.com/lomafreight/septet/schema"
 )
 
 // A repeatingLog returns one entry at every index, and counts the entries read.
@@ -46,6 +47,17 @@ func TestPagesRenderBeforeTheFirstQuorum(t *testing.T) {
 	}
 	if response := renderPath(nil, nil, errors.New("timeout"), "/"); response.Code != http.StatusServiceUnavailable {
 		t.Errorf("status without a snapshot is %d, expected 503", response.Code)
+	}
+}
+
+func TestHostileNamesInARefusalStayText(t *testing.T) {
+	const markup = `"><script>alert(1)</script>`
+	replica := sim.New(sim.Options{Seed: 1}).Replicas[0]
+	replica.Start()
+	snapshot := takeSnapshot(replica.Node)
+	snapshot.Recorder.RecordRefusal(snapshot.WallTime, markup, &schema.Issue{Name: schema.InstanceName{Service: markup, Instance: markup}}, schema.Refuse(schema.Unauthorized, "%s", markup))
+	if page := renderPath(replica.Node.Log(), snapshot, nil, "/fleet").Body.String(); strings.Contains(page, "<script") || strings.Count(page, "&lt;script&gt;") != 4 {
+		t.Errorf("the page does not have the signer, the service, the instance and the reason as text:\n%s", page)
 	}
 }
 
