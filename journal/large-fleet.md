@@ -46,3 +46,57 @@ Phases instead follow each other on one fleet, so one set-up serves most targets
 false mark. Each service of the process tests now has a second endpoint without heartbeats.
 
 **A run of the overload on too few instances** cancelled requests before their timeout, since the schedule came back to an instance within 5 s. The generator now refuses that.
+
+**Making the generator cheaper did not make the fleet fit.** At peak churn the first complete run used 12.5 cores for hosts, 7.7 for relays and 8.5 for replicas.
+A shard's profile is flat: verifying syncs 22%, timers and heartbeats 15%, certificates 9%, checking answers 7%. Three changes followed, and were measured only together with 300 resolvers
+in place of 2,000: long timers in 10 ms groups, 18 relays and shards in place of 24, and two threads for each. Hosts then took 6.3 cores and relays 6.1. I expected that to leave
+slack. It did not, because the machine's own host withheld a fifth of the processor time in that run. What remains is mostly the kernel: a heartbeat is a TLS record in each direction, 25,000 times a second.
+
+**One admin's revocations committed at 600 a second**, and I guessed at a limit for each account. With 18 operators the rate was the same. The causes were in the entry
+replicas and the calling policy, and after their repair 1,250 a second committed with a p99 of 0.7 s in a fleet of 300 hosts.
+
+## Results
+
+Each line is one run on a 32-core AMD EPYC VM, with sites 70 ms apart unless it says otherwise. Times are in ms. A lag above 25 ms discards a phase's latencies; its counts still hold.
+
+### 100,000 hosts, 300 with resolvers (9810e06b)
+
+    tools/fleet/measure-hosts churn,faulty-churn,replica-restart,disk-loss,revocation,region-loss --resolvers 300 --timeline
+
+The VM waited 3,124 s for its processors, against 13,458 s of running. No request failed, no answer was wrong and no live host was marked, also by the check of every endpoint.
+The enrolment took 10.8 s and the first issuance 153 s. **Every phase is discarded.** The run's time limit ended it during `region-loss`.
+
+| Phase | p50 | p99 | p99.9 | Stall | Lag | Refused | Change p99 | Busiest replica | Relays | Hosts | Dials to replicas; UDP |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `churn` | 558 | 1,351 | 1,753 | 179 | 128 | 0 | 1,174 | 1.55 cores, 2.2 GB, 71 sockets | 6.1 cores, 19 GB | 6.3 cores, 21 GB | 0; 0 |
+| `faulty-churn` | 508 | 2,064 | 2,936 | 375 | 65 | 0 | 910 | 1.82, 2.2, 68 | 6.4, 19 | 7.1, 21 | 0; 38,080 |
+| `replica-restart`: serving after 19 s | 554 | 1,309 | 1,686 | 221 | 77 | 0 | 956 | 1.70, 2.3, 73 | 6.3, 19 | 6.6, 22 | 0; 0 |
+| `disk-loss`: serving after 26 s | 566 | 1,070 | 1,434 | 224 | 64 | 0 | 1,048 | 1.76, 2.3, 73 | 6.1, 19 | 6.4, 22 | 0; 0 |
+| `revocation` | 2,198 | 6,308 | 8,523 | 311 | 1,056 | 576 of 996,297 | 2,986 | 1.63, 2.7, 147 | 5.6, 21 | 9.1, 35 | 1,195; 40,831 |
+
+All 150,000 revocations committed, with a p99 of 79 s. From the receipt to the CRL of each of 96 hosts took 3.5 s at p99 and 8.2 s at worst, and an entry added 93 bytes of live heap.
+A replica's largest part in `churn` is threshold signing: 4.3 of 28 s for shares and 2.2 for nonces. Request checks take 2.8, execution 2.4 and the collector 2.3.
+
+### 40,000 hosts at 270 a second, sites 20 ms apart (the same commit and VM)
+
+    tools/fleet/measure-hosts h2 --resolvers 300 --duration 15s
+
+| Phase | p50 | p99 | p99.9 | Stall | Lag | Refused | Busiest replica |
+|---|---|---|---|---|---|---|---|
+| `steady`, discarded | 70 | 667 | 889 | 95 | 64 | 0 | 1.23 cores, 53 sockets |
+| `faulty-steady`: misses 150 ms | 114 | 338 | 411 | 193 | 23 | 0 | 1.09 cores, 53 sockets |
+
+### Earlier commits
+
+| Commit | Run | Result |
+|---|---|---|
+| 76bb80ab | `churn`, full size, 2,000 resolvers | discarded (lag 260): p99 1,678, none refused, change p99 1,249, 81 sockets |
+| 623491d4 | `h11` | discarded: 1,842 resolving hosts for each relay core, before busy relays lengthened their interval to 1.1 s; change p99 2,004 |
+| 623491d4 | `h5` | 17.7 s of a replica from 40,000 hosts against 11.8 s from 1,000: 1.5 times, with 62 sockets. The burst took 8.6 against 4.3 s |
+| 623491d4 | `faulty-burst` at full size, without a window | collapsed: 323,000 in 193 s, and live hosts were marked |
+| 4236069d | `h10 --duration 15s`, on a Xeon with other work | 86.3% of the commits reached a caller, and a quiet host waited up to 3.7 s: both missed |
+
+## Open
+
+A valid latency at the full size needs the hosts on a second machine. The question for it: is the p99 of `churn` near the 248 ms that 3,000 hosts give at 1,500 certificates a second?
+The shards would then need their table of receipts over the network, or all on that one machine with the coordinator.
