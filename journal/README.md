@@ -74,6 +74,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Bounding and serving large CRLs](large-revocation-lists.md)
 - [CRLs are kept, sent and held as encoded entries](revocation-changes.md)
 - [Replacing the root instead of listing a long loss](root-replacement.md)
+- [The RSA issuer](rsa-issuer.md)
 
 ## Requests and state
 
@@ -103,6 +104,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [A table of named rules for each state version](rules-table.md)
 - [Refusing earlier programs](refusing-earlier-programs.md)
 - [An instance moves once its holder is down](instance-moves.md)
+- [Namespaces](namespaces.md)
+- [Short-lived instances and the bound on a host's certificates](short-lived-instances.md)
 
 ## Names
 
@@ -171,6 +174,9 @@ choice. Entries record what was true when they were written. Current figures are
 - [A registry of instances](instance-registry.md)
 - [The agent refuses where it guessed](agent-refusals.md)
 - [What the agent has created, it creates again](agent-resources.md)
+- [septet run](septet-run.md)
+- [Consul's HTTP API, tags and metadata](consul-api.md)
+- [The fleet view](fleet-view.md)
 
 ## Testing
 
