@@ -81,3 +81,23 @@ A dealer or a parent CA is outside the five promises. Putting the root in every 
 
 An operator sets networks freely. If any host could certify an address in its networks, an operator could get a certificate for any database's address. So that, and each DNS suffix, takes the admins.
 `RotateRoot` first had a list of names. Deriving the constraints from the grants needs no flag, and cannot disagree with them.
+
+## Capacity
+
+The first version [counted its own backlog as other load](bugs/roots/rsa-backlog-counts-as-load.md).
+Seven replicas with `GOMAXPROCS=4` on one idle machine of 32 cores (AMD EPYC), sites 20 ms apart, two members that send wrong shares, 1,000 hosts and 50,000 lookups a second. Three alternating runs each; no request failed.
+
+| Offered | Code | Certificates a second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 250 a second for 8 s | before | 180, 199, 195 | 1,476, 1,091, 1,242 | 5,335, 3,691, 4,178 |
+| | after | 248, 248, 248 | 79, 79, 79 | 137, 145, 153 |
+| 800 a second for 5 s | before | 196, 199, 192 | 7,449, 7,382, 7,751 | 18,790, 18,254, 19,059 |
+| | after | 355, 369, 352 | 2,567, 2,349, 2,500 | 9,194, 8,657, 9,395 |
+
+The target of 250 a second at a p99 of 150 ms was met in two runs and missed by 3 ms in the third. "After" has all the fixes of the second reading; they were not timed apart.
+"Before" has the rate of one worker, as the idle second worker predicts.
+
+```sh
+GOMAXPROCS=4 septet-fleet sites --json --setup-time 4s --rsa-issuer --fault bad-shares --fault-after -1s -- \
+    --hosts 1000 --lookups-per-second 50000 --issuer rsa --rate 800 --instances 4000
+```
