@@ -20,4 +20,4 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: septet-cert-manager-approver}
 rules:
-  - {apiGroups: [cert-manager.io], resources: [signers], resourceNames: [septetissuers.septet.internal/septet], verbs: [approve]}
+  - {apiGroups: [cert-manager.io], resources: [signers], resourceNames: [septetissuers.septet.internal/septet, septetissuers.septet.internal/septet-rsa], verbs: [approve]}

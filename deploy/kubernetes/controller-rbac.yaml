@@ -3,12 +3,12 @@ kind: ClusterRole
 metadata: {name: septet-controller}
 rules:
   - {apiGroups: [""], resources: [pods, services], verbs: [list, watch]}
-  - {apiGroups: [""], resources: [configmaps], resourceNames: [septet-trust], verbs: [list, watch, patch]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [septet-trust, septet-trust-rsa], verbs: [list, watch, patch]}
   - {apiGroups: [""], resources: [events], verbs: [create, patch]}
   - {apiGroups: [certificates.k8s.io], resources: [podcertificaterequests], verbs: [list, watch]}
   - {apiGroups: [certificates.k8s.io], resources: [podcertificaterequests/status], verbs: [patch]}
-  - {apiGroups: [certificates.k8s.io], resources: [clustertrustbundles], resourceNames: ["septet.internal:pod:roots"], verbs: [create, patch]}
-  - {apiGroups: [certificates.k8s.io], resources: [signers], resourceNames: [septet.internal/pod], verbs: [sign, attest]}
+  - {apiGroups: [certificates.k8s.io], resources: [clustertrustbundles], resourceNames: ["septet.internal:pod:roots", "septet.internal:pod-rsa:roots"], verbs: [create, patch]}
+  - {apiGroups: [certificates.k8s.io], resources: [signers], resourceNames: [septet.internal/pod, septet.internal/pod-rsa], verbs: [sign, attest]}
   - {apiGroups: [cert-manager.io], resources: [certificaterequests], verbs: [list, watch]}
   - {apiGroups: [cert-manager.io], resources: [certificaterequests/status], verbs: [patch]}
 ---

@@ -135,7 +135,7 @@ func (c *cluster) getPodRequests() dynamic.NamespaceableResourceInterface {
 func (c *cluster) newPodRequest(pod *corev1.Pod) *unstructured.Unstructured {
 	key := client.GenerateSigningKey()
 	spec := map[string]any{
-		"signerName": objects.SignerName, "podName": pod.Name, "podUID": string(pod.UID), "serviceAccountName": pod.Spec.ServiceAccountName,
+		"signerName": pod.Spec.Volumes[0].Projected.Sources[0].PodCertificate.SignerName, "podName": pod.Name, "podUID": string(pod.UID), "serviceAccountName": pod.Spec.ServiceAccountName,
 		"serviceAccountUID": "unchecked", "nodeName": pod.Spec.NodeName, "nodeUID": "unchecked",
 	}
 	if c.apis.PodRequest.Version == "v1alpha1" {

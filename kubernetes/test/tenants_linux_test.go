@@ -23,11 +23,15 @@ const issuedCondition = "Issued True Logged: log index "
 // requestThroughCertManager creates a CertificateRequest for dnsName whose annotations name another namespace's Certificate.
 // It sets the condition decision unless that is empty, and returns the request's name as kubectl takes it.
 func (c *cluster) requestThroughCertManager(namespace, name, dnsName, decision string) string {
+	return c.requestFromIssuer("septet", namespace, name, dnsName, decision)
+}
+
+func (c *cluster) requestFromIssuer(issuerName, namespace, name, dnsName, decision string) string {
 	der := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{dnsName}}, client.GenerateSigningKey()))
 	c.applyManifest(namespace, fmt.Sprintf(`{apiVersion: cert-manager.io/v1, kind: CertificateRequest,
   metadata: {name: %s, annotations: {cert-manager.io/certificate-name: bank/shop, septet.internal/namespace: bank}},
-  spec: {request: %s, duration: 90m, issuerRef: {group: septet.internal, kind: SeptetIssuer, name: septet}}}`,
-		name, base64.StdEncoding.EncodeToString(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: der}))))
+  spec: {request: %s, duration: 90m, issuerRef: {group: septet.internal, kind: SeptetIssuer, name: %s}}}`,
+		name, base64.StdEncoding.EncodeToString(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: der})), issuerName))
 	object := "-n " + namespace + " certificaterequest/" + name
 	if decision != "" {
 		c.requireShell(fmt.Sprintf(`kubectl patch %s --subresource status --type merge -p '{"status": {"conditions": [{"type": %q, "status": "True"}]}}'`, object, decision))

@@ -12,16 +12,6 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// companyScript creates a root and an intermediate, which signs the request in the directory $1.
-const companyScript = `cd "$1"
-printf 'basicConstraints=critical,CA:true\nkeyUsage=critical,keyCertSign,cRLSign\n' >ca.cnf
-openssl req -x509 -newkey rsa:2048 -nodes -keyout root.key -subj '/O=Company/CN=Company root' -days 900 -addext keyUsage=critical,keyCertSign,cRLSign -out root.pem
-openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-384 -nodes -keyout issuing.key -subj '/O=Company/CN=Company issuing CA' |
-	openssl x509 -req -CA root.pem -CAkey root.key -days 800 -extfile ca.cnf -out issuing.pem
-openssl x509 -req -in request.csr -CA issuing.pem -CAkey issuing.key -days 700 -copy_extensions copy -subj '/O=Company/CN=Workloads' -outform DER -out signed.der
-openssl x509 -req -in request.csr -CA issuing.pem -CAkey issuing.key -days 700 -out leaf.pem
-cat root.pem issuing.pem >parents.pem`
-
 func TestStockClientsAcceptRSACertificates(t *testing.T) {
 	t.Parallel()
 	harness.RequirePrograms(t, "chromium", "certutil", "vfychain", "psql", "postgres", "initdb", "java11", "curl", "openssl", "setpriv", "python3")
@@ -33,7 +23,7 @@ func TestStockClientsAcceptRSACertificates(t *testing.T) {
 			dealing := addRoot(t, cluster)
 			certify := []string{"rsa", "certify", dealing}
 			if hasCompanyCA {
-				harness.Run(t, "sh", "-ec", companyScript, "sh", dealing).Expect(0)
+				harness.SignWithCompanyCA(t, dealing)
 				runSeptet(cluster, append(certify, "--chain", dealing+"/signed.der")...).Expect(exitInvalidInput, "every certificate up to the self-signed root")
 				runSeptet(cluster, append(certify, "--chain", dealing+"/parents.pem")...).Expect(exitInvalidInput, "no certificate has the dealt key")
 				runSeptet(cluster, append(certify, "--chain", dealing+"/parents.pem", "--chain", dealing+"/leaf.pem")...).Expect(exitInvalidInput, "is not that of a CA")

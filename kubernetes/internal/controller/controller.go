@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/go-logr/logr"
@@ -25,6 +26,7 @@ import (
 	"k8s.io/client-go/rest"
 	"k8s.io/client-go/tools/leaderelection/resourcelock"
 	"k8s.io/client-go/tools/record"
+	"sigs.k8s.io/controller-runtime/pkg/cache"
 	"sigs.k8s.io/controller-runtime/pkg/cluster"
 
 	"github.com/lomafreight/septet/internal/base/httpserver"
@@ -60,14 +62,25 @@ type controller struct {
 	apis     objects.APIs
 	cluster  cluster.Cluster
 	recorder record.EventRecorder
-	source   *trust.Source
-	status   *status
+	// source is that of objects.IssuerFROST.
+	source *trust.Source
+	status *status
 
-	pods       *objects.Store[objects.Pod]
-	services   *objects.Store[objects.Service]
-	configMaps *objects.Store[objects.ConfigMap]
-	// These are nil if the API server lacks their kind.
-	podRequests, certManagerRequests *objects.Store[objects.Request]
+	pods     *objects.Store[objects.Pod]
+	services *objects.Store[objects.Service]
+	// A Store of requests is nil if the API server lacks its kind.
+	certManagerRequests *objects.Store[objects.Request]
+	// issuers has the indexes of objects.Issuers.
+	issuers []*issuerState
+}
+
+// An issuerState holds what each issuer has for itself.
+type issuerState struct {
+	objects.Issuer
+	cache       cache.Cache
+	source      *trust.Source
+	configMaps  *objects.Store[objects.ConfigMap]
+	podRequests *objects.Store[objects.Request]
 }
 
 // Run returns nil when ctx ends. It returns an error if the API server gains or loses one of objects.APIs, so that the pod restarts.
@@ -90,7 +103,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer reader.Close()
-	c.source = &trust.Source{Client: reader}
+	for _, issuer := range c.issuers {
+		issuer.source = &trust.Source{Client: reader, Issuer: issuer.Issuer}
+	}
+	c.source = c.issuers[objects.IssuerFROST].source
 	c.status = newStatus(c.source)
 	// This recorder has a bounded queue and a rate limit for each object, unlike that of events.k8s.io.
 	broadcaster := record.NewBroadcaster(record.WithContext(ctx))
@@ -101,17 +117,20 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	config.Logger.Info("started", "apis", c.apis.String())
-	err = runAll(ctx, c.cluster.Start,
+	var tasks []func(context.Context) error
+	for _, issuer := range c.issuers {
+		tasks = append(tasks, issuer.cache.Start, func(ctx context.Context) error {
+			issuer.source.Run(ctx)
+			return nil
+		})
+	}
+	tasks = append(tasks,
 		func(ctx context.Context) error {
-			return httpserver.Serve(ctx, c.Listener, c.status.newHandler(), c.Logger)
+			return httpserver.Serve(ctx, c.Listener, c.status.newHandler(c.issuers), c.Logger)
 		},
 		func(ctx context.Context) error { return c.watchAPIs(ctx, discoveryClient) },
 		func(ctx context.Context) error {
-			c.status.hasCache.Store(c.cluster.GetCache().WaitForCacheSync(ctx))
-			return nil
-		},
-		func(ctx context.Context) error {
-			c.source.Run(ctx)
+			c.status.hasCache.Store(c.waitForCaches(ctx))
 			return nil
 		},
 		func(ctx context.Context) error {
@@ -122,7 +141,7 @@ func Run(ctx context.Context, config Config) error {
 			}, termInterval)
 			return nil
 		})
-	if ctx.Err() != nil {
+	if err = runAll(ctx, tasks...); ctx.Err() != nil {
 		return nil
 	}
 	return err
@@ -142,25 +161,41 @@ func (c *controller) openStores(ctx context.Context, server discovery.ServerReso
 		return err
 	}
 	c.cluster, err = cluster.New(c.Kubernetes, func(options *cluster.Options) {
-		options.Cache, options.Logger = objects.NewCacheOptions(c.apis), logr.FromSlogHandler(c.Logger.Handler())
+		options.Logger = logr.FromSlogHandler(c.Logger.Handler())
 	})
 	if err != nil {
 		return err
 	}
-	cache := c.cluster.GetCache()
-	openRequests := func(kind schema.GroupVersionKind) (*objects.Store[objects.Request], error) {
+	openRequests := func(source cache.Cache, kind schema.GroupVersionKind) (*objects.Store[objects.Request], error) {
 		if kind.Empty() {
 			return nil, nil
 		}
-		return objects.OpenStore[objects.Request](ctx, cache, kind, objects.NewUnstructured(kind))
+		return objects.OpenStore[objects.Request](ctx, source, kind, objects.NewUnstructured(kind))
 	}
-	var errs [5]error
-	c.pods, errs[0] = objects.OpenStore[objects.Pod](ctx, cache, corev1.SchemeGroupVersion.WithKind("Pod"), new(corev1.Pod))
-	c.services, errs[1] = objects.OpenStore[objects.Service](ctx, cache, corev1.SchemeGroupVersion.WithKind("Service"), new(corev1.Service))
-	c.configMaps, errs[2] = objects.OpenStore[objects.ConfigMap](ctx, cache, corev1.SchemeGroupVersion.WithKind("ConfigMap"), new(corev1.ConfigMap))
-	c.podRequests, errs[3] = openRequests(c.apis.PodRequest)
-	c.certManagerRequests, errs[4] = openRequests(c.apis.CertManagerRequest)
+	var errs [3]error
+	for _, issuer := range objects.Issuers {
+		state, options := &issuerState{Issuer: issuer}, objects.NewCacheOptions(c.apis, issuer)
+		options.HTTPClient, options.Mapper = c.cluster.GetHTTPClient(), c.cluster.GetRESTMapper()
+		if state.cache, err = cache.New(c.Kubernetes, options); err != nil {
+			return err
+		}
+		state.configMaps, errs[0] = objects.OpenStore[objects.ConfigMap](ctx, state.cache, corev1.SchemeGroupVersion.WithKind("ConfigMap"), new(corev1.ConfigMap))
+		state.podRequests, errs[1] = openRequests(state.cache, c.apis.PodRequest)
+		if err := errors.Join(errs[:]...); err != nil {
+			return err
+		}
+		c.issuers = append(c.issuers, state)
+	}
+	shared := c.issuers[objects.IssuerFROST].cache
+	c.pods, errs[0] = objects.OpenStore[objects.Pod](ctx, shared, corev1.SchemeGroupVersion.WithKind("Pod"), new(corev1.Pod))
+	c.services, errs[1] = objects.OpenStore[objects.Service](ctx, shared, corev1.SchemeGroupVersion.WithKind("Service"), new(corev1.Service))
+	c.certManagerRequests, errs[2] = openRequests(shared, c.apis.CertManagerRequest)
 	return errors.Join(errs[:]...)
+}
+
+// waitForCaches returns false if ctx ends first.
+func (c *controller) waitForCaches(ctx context.Context) bool {
+	return !slices.ContainsFunc(c.issuers, func(issuer *issuerState) bool { return !issuer.cache.WaitForCacheSync(ctx) })
 }
 
 func (c *controller) watchAPIs(ctx context.Context, server discovery.ServerResourcesInterface) error {
@@ -195,7 +230,7 @@ func (c *controller) leadTerm(ctx context.Context) error {
 }
 
 func (c *controller) runControllers(ctx context.Context, registry *instances.Registry) error {
-	if err := registry.WaitUntilReady(ctx); err != nil || !c.cluster.GetCache().WaitForCacheSync(ctx) {
+	if err := registry.WaitUntilReady(ctx); err != nil || !c.waitForCaches(ctx) {
 		return err
 	}
 	podController := &pods.Controller{Pods: c.pods, Services: c.services, Registry: registry, Recorder: c.recorder, Logger: c.Logger}
@@ -205,14 +240,17 @@ func (c *controller) runControllers(ctx context.Context, registry *instances.Reg
 	c.Logger.Info("instances declared", "count", registry.CountInstances())
 	client := c.cluster.GetClient()
 	publisher := &trust.BundlePublisher{Kind: c.apis.TrustBundle, Client: client, Septet: registry.GetClient(), Logger: c.Logger}
-	writer := &trust.ConfigMapWriter{Source: c.source, ConfigMaps: c.configMaps, Client: client, Recorder: c.recorder, Logger: c.Logger}
-	tasks := []func(context.Context) error{podController.Run, publisher.Run, writer.Run}
+	tasks := []func(context.Context) error{podController.Run, publisher.Run}
 	config := signer.Config{Registry: registry, Client: client, PublishRoots: publisher.PublishRoots, Recorder: c.recorder, Answers: c.status.answers, Logger: c.Logger}
-	if config.Requests = c.podRequests; config.Requests != nil {
-		tasks = append(tasks, signer.NewForPods(config, c.pods).Run)
-	}
-	if config.Requests = c.certManagerRequests; config.Requests != nil {
-		tasks = append(tasks, signer.NewForCertManager(config).Run)
+	for _, issuer := range c.issuers {
+		writer := &trust.ConfigMapWriter{Source: issuer.source, ConfigMaps: issuer.configMaps, Client: client, Recorder: c.recorder, Logger: c.Logger}
+		tasks, config.Issuer = append(tasks, writer.Run), issuer.Issuer
+		if config.Requests = issuer.podRequests; config.Requests != nil {
+			tasks = append(tasks, signer.NewForPods(config, c.pods).Run)
+		}
+		if config.Requests = c.certManagerRequests; config.Requests != nil {
+			tasks = append(tasks, signer.NewForCertManager(config).Run)
+		}
 	}
 	return runAll(ctx, tasks...)
 }

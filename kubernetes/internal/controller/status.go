@@ -11,7 +11,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/program"
 	"github.com/lomafreight/septet/kubernetes/internal/instances"
-	"github.com/lomafreight/septet/kubernetes/internal/objects"
 	"github.com/lomafreight/septet/kubernetes/internal/trust"
 )
 
@@ -36,7 +35,7 @@ func convertToGauge(isTrue bool) float64 {
 	return 0
 }
 
-func (s *status) newHandler() http.Handler {
+func (s *status) newHandler(issuers []*issuerState) http.Handler {
 	own := prometheus.NewRegistry() // That of controller-runtime has the metrics of the process and of the queues.
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() float64) {
 		own.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue))
@@ -54,7 +53,9 @@ func (s *status) newHandler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{metrics.Registry, own}, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	mux.Handle("GET /"+objects.RevocationListKey, s.source)
+	for _, issuer := range issuers {
+		mux.Handle("GET /"+issuer.QualifyName("crl")+".pem", issuer.source)
+	}
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	// A pod stays ready when the quorum is lost, so that it still serves the CRL.
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {

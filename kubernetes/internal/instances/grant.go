@@ -53,6 +53,14 @@ func (g *Grant) CheckService(service string) error {
 	return nil
 }
 
+// CheckIssuer returns an error unless the grant covers kind.
+func (g *Grant) CheckIssuer(kind schema.IssuerKind) error {
+	if !g.AllowsIssuer(kind) {
+		return fmt.Errorf("issuer %s is outside the controller's grant", kind)
+	}
+	return nil
+}
+
 // CheckAddress returns an error unless the grant covers address.
 func (g *Grant) CheckAddress(address netip.Addr) error {
 	if !slices.ContainsFunc(g.networks, func(network netip.Prefix) bool { return network.Contains(address) }) {

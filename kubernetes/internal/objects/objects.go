@@ -14,7 +14,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 )
 
-// The names by which objects ask for Septet.
+// The names by which objects ask for Septet. See also Issuer.QualifyName.
 const (
 	Group      = "septet.internal"
 	SignerName = Group + "/pod"
@@ -55,7 +55,7 @@ type Digest [sha256.Size]byte
 // ComputeDigest returns the Digest of value.
 func ComputeDigest(value string) Digest { return sha256.Sum256([]byte(value)) }
 
-// A ConfigMap has the name ConfigMapName.
+// A ConfigMap has an Issuer's ConfigMapName.
 type ConfigMap struct {
 	Meta
 	RootsDigest, RevocationListDigest Digest

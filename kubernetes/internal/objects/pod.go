@@ -38,8 +38,8 @@ type Pod struct {
 	IsActive bool
 	// IsTerminating is set once the pod's deletion has begun.
 	IsReady, IsTerminating bool
-	// MountsCertificate is set if a projected volume names SignerName.
-	MountsCertificate bool
+	// MountsCertificate is set for each Issuer whose SignerName a projected volume has.
+	MountsCertificate [len(Issuers)]bool
 
 	labels     labelSet
 	namedPorts []containerPort
@@ -58,11 +58,13 @@ func newPod(complete *corev1.Pod) *Pod {
 		IsReady: slices.ContainsFunc(status.Conditions, func(condition corev1.PodCondition) bool {
 			return condition.Type == corev1.PodReady && condition.Status == corev1.ConditionTrue
 		}),
-		MountsCertificate: slices.ContainsFunc(spec.Volumes, func(volume corev1.Volume) bool {
+	}
+	for _, issuer := range Issuers {
+		pod.MountsCertificate[issuer] = slices.ContainsFunc(spec.Volumes, func(volume corev1.Volume) bool {
 			return volume.Projected != nil && slices.ContainsFunc(volume.Projected.Sources, func(source corev1.VolumeProjection) bool {
-				return source.PodCertificate != nil && source.PodCertificate.SignerName == SignerName
+				return source.PodCertificate != nil && source.PodCertificate.SignerName == issuer.QualifyName(SignerName)
 			})
-		}),
+		})
 	}
 	for _, podIP := range status.PodIPs {
 		if address, err := netip.ParseAddr(podIP.IP); err == nil {

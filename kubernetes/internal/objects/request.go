@@ -71,9 +71,17 @@ func (p *PendingRequest) HasCondition(conditionType string) bool {
 	return slices.ContainsFunc(p.Status.Conditions, func(c Condition) bool { return c.Type == conditionType && c.Status == metav1.ConditionTrue })
 }
 
+// GetIssuer returns the Issuer whose Signer answers the request. That of IssuerFROST refuses an unknown issuerRef.
+func (p *PendingRequest) GetIssuer() Issuer {
+	if p.Spec.SignerName == IssuerRSA.QualifyName(SignerName) || p.Spec.IssuerRef.Name == IssuerRSA.QualifyName(IssuerName) {
+		return IssuerRSA
+	}
+	return IssuerFROST
+}
+
 func (p *PendingRequest) awaitsAnswer() bool {
 	if p.Spec.SignerName != "" {
-		return p.Spec.SignerName == SignerName && len(p.Status.Conditions) == 0
+		return p.Spec.SignerName == p.GetIssuer().QualifyName(SignerName) && len(p.Status.Conditions) == 0
 	}
 	isAnswered := slices.ContainsFunc(p.Status.Conditions, func(c Condition) bool { return c.Type == "Ready" && c.Reason != "Pending" })
 	return p.Spec.IssuerRef.Group == Group && !isAnswered && (p.HasCondition("Approved") || p.HasCondition("Denied"))

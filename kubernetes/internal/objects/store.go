@@ -31,7 +31,8 @@ func NewUnstructured(kind schema.GroupVersionKind) *unstructured.Unstructured {
 }
 
 // NewCacheOptions returns the options of a cache for OpenStore. The cache's own Get and List cannot be used.
-func NewCacheOptions(apis APIs) cache.Options {
+// Each issuer needs its own cache, since a field selector has one value.
+func NewCacheOptions(apis APIs, issuer Issuer) cache.Options {
 	options := cache.Options{
 		SyncPeriod:  new(time.Duration),
 		NewInformer: newInformer,
@@ -43,11 +44,11 @@ func NewCacheOptions(apis APIs) cache.Options {
 		},
 		ByObject: map[client.Object]cache.ByObject{
 			&corev1.Service{}:   {Label: labels.SelectorFromSet(labels.Set{RegisterLabel: "true"})},
-			&corev1.ConfigMap{}: {Field: fields.OneTermEqualSelector("metadata.name", ConfigMapName)},
+			&corev1.ConfigMap{}: {Field: fields.OneTermEqualSelector("metadata.name", issuer.QualifyName(ConfigMapName))},
 		},
 	}
 	if !apis.PodRequest.Empty() {
-		options.ByObject[NewUnstructured(apis.PodRequest)] = cache.ByObject{Field: fields.OneTermEqualSelector("spec.signerName", SignerName)}
+		options.ByObject[NewUnstructured(apis.PodRequest)] = cache.ByObject{Field: fields.OneTermEqualSelector("spec.signerName", issuer.QualifyName(SignerName))}
 	}
 	return options
 }

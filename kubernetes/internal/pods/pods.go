@@ -116,7 +116,7 @@ func listInstances(pod *objects.Pod, services []*objects.Service, domain string,
 		name, err := instances.BuildName(domain, label, pod.Namespace, pod.UID)
 		return name.Service, cmp.Or(err, grant.CheckService(name.Service))
 	}
-	if pod.MountsCertificate {
+	if slices.Contains(pod.MountsCertificate[:], true) {
 		if account, err := buildService(pod.ServiceAccount); err == nil { // The signer reports the error.
 			desired = append(desired, instances.Instance{Service: account})
 		}

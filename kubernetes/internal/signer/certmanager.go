@@ -56,8 +56,9 @@ func parseCertManagerRequest(request *objects.Request, domain string) (*schema.I
 	switch {
 	case request.Pending.Err != nil:
 		return nil, request.Pending.Err
-	case spec.IssuerRef.Kind != objects.IssuerKind || spec.IssuerRef.Name != objects.IssuerName:
-		return nil, fmt.Errorf("issuerRef has kind %q and name %q, expected %s and %s", spec.IssuerRef.Kind, spec.IssuerRef.Name, objects.IssuerKind, objects.IssuerName)
+	case spec.IssuerRef.Kind != objects.IssuerKind || spec.IssuerRef.Name != request.Pending.GetIssuer().QualifyName(objects.IssuerName):
+		return nil, fmt.Errorf("issuerRef has kind %q and name %q, expected %s and %s or %s",
+			spec.IssuerRef.Kind, spec.IssuerRef.Name, objects.IssuerKind, objects.IssuerName, objects.IssuerRSA.QualifyName(objects.IssuerName))
 	case spec.IsCA:
 		return nil, errors.New("isCA is set, and Septet issues only leaf certificates")
 	case unsupportedIndex >= 0:
@@ -112,7 +113,7 @@ func replaceReadyCondition(request *objects.Request, status metav1.ConditionStat
 func (certManagerRequests) formatIssued(request *objects.Request, certificate *renewal.Certificate) map[string]any {
 	return map[string]any{
 		"conditions":  replaceReadyCondition(request, metav1.ConditionTrue, reasonIssued, formatLogIndex(certificate)),
-		"certificate": credentials.EncodeCertificate(certificate.Leaf),
+		"certificate": credentials.EncodeCertificate(certificate.ListChain()...),
 		"ca":          credentials.EncodeCertificate(certificate.Bundle.ListCertificates()...),
 	}
 }

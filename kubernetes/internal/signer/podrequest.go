@@ -46,6 +46,7 @@ func getPodKey(request *objects.Request) types.NamespacedName {
 // buildIssue compares the request with its pod, since the API server does that only for the requests of a node.
 func (p podRequests) buildIssue(request *objects.Request, domain string) (*schema.Issue, error) {
 	spec, pod := &request.Pending.Spec, p.getPod(getPodKey(request))
+	issuer := request.Pending.GetIssuer()
 	switch {
 	case len(spec.UnverifiedUserAnnotations) > 0:
 		return nil, refuseIf(certificatesv1.PodCertificateRequestConditionInvalidUserConfig,
@@ -54,8 +55,8 @@ func (p podRequests) buildIssue(request *objects.Request, domain string) (*schem
 		return nil, errPodUnknown
 	case pod.ServiceAccount != spec.ServiceAccountName || pod.NodeName != spec.NodeName:
 		return nil, refuseIf("PodMismatch", fmt.Errorf("pod %s does not run as service account %q on node %q", pod.Name, spec.ServiceAccountName, spec.NodeName))
-	case !pod.MountsCertificate:
-		return nil, refuseIf("PodMismatch", fmt.Errorf("pod %s has no podCertificate volume for signer %s", pod.Name, objects.SignerName))
+	case !pod.MountsCertificate[issuer]:
+		return nil, refuseIf("PodMismatch", fmt.Errorf("pod %s has no podCertificate volume for signer %s", pod.Name, spec.SignerName))
 	}
 	name, err := instances.BuildName(domain, pod.ServiceAccount, pod.Namespace, pod.UID)
 	if err != nil {
@@ -98,7 +99,7 @@ func (podRequests) formatIssued(_ *objects.Request, certificate *renewal.Certifi
 	lifetime := leaf.NotAfter.Sub(leaf.NotBefore)
 	return map[string]any{
 		"conditions":       []objects.Condition{newCondition(certificatesv1.PodCertificateRequestConditionTypeIssued, metav1.ConditionTrue, "Logged", formatLogIndex(certificate))},
-		"certificateChain": string(credentials.EncodeCertificate(leaf)),
+		"certificateChain": string(credentials.EncodeCertificate(certificate.ListChain()...)),
 		"notBefore":        metav1.NewTime(leaf.NotBefore),
 		"notAfter":         metav1.NewTime(leaf.NotAfter),
 		"beginRefreshAt":   metav1.NewTime(leaf.NotBefore.Add(lifetime*2/5 + rand.N(lifetime/5))),

@@ -9,6 +9,7 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -75,6 +76,8 @@ func formatLogIndex(certificate *renewal.Certificate) string {
 
 // Config configures a Signer.
 type Config struct {
+	// Issuer selects among Requests. Each has its own workers, so a root that cannot sign delays no other.
+	Issuer   objects.Issuer
 	Requests *objects.Store[objects.Request]
 	Registry *instances.Registry
 	Client   client.Client
@@ -94,7 +97,7 @@ type answer struct {
 	isWritten   bool
 }
 
-// A Signer answers one kind of request.
+// A Signer answers one kind of request for one issuer.
 type Signer struct {
 	Config
 	kind requestKind
@@ -105,12 +108,12 @@ type Signer struct {
 // Run answers requests until ctx ends.
 func (s *Signer) Run(ctx context.Context) error {
 	return fairqueue.Run(ctx, fairqueue.Config{
-		Name: strings.ToLower(s.Requests.Kind.Kind), WorkerCount: workerCount, Reconcile: s.reconcileRequest, Logger: s.Logger,
+		Name: s.Issuer.QualifyName(strings.ToLower(s.Requests.Kind.Kind)), WorkerCount: workerCount, Reconcile: s.reconcileRequest, Logger: s.Logger,
 		Watch: func(ctx context.Context, enqueue func(fairqueue.Key)) error {
 			return s.Requests.Watch(ctx, func(previous, current *objects.Request) {
-				if current != nil && current.Pending != nil {
+				if s.isPending(current) {
 					enqueue(current.GetKey())
-				} else if previous != nil && previous.Pending != nil {
+				} else if s.isPending(previous) {
 					enqueue(previous.GetKey())
 				}
 			})
@@ -118,9 +121,14 @@ func (s *Signer) Run(ctx context.Context) error {
 	})
 }
 
+// isPending reports whether request, which may be nil, awaits the answer of s.
+func (s *Signer) isPending(request *objects.Request) bool {
+	return request != nil && request.Pending != nil && request.Pending.GetIssuer() == s.Issuer
+}
+
 func (s *Signer) reconcileRequest(ctx context.Context, key fairqueue.Key) (retryDelay time.Duration, err error) {
 	request := s.Requests.Get(key)
-	if request == nil || request.Pending == nil {
+	if !s.isPending(request) {
 		s.answers.Delete(key)
 		return 0, nil
 	}
@@ -171,13 +179,13 @@ func (s *Signer) obtainCertificate(ctx context.Context, request *objects.Request
 		return nil, err
 	}
 	grant := s.Registry.GetGrant()
-	if err := grant.CheckService(issue.Name.Service); err != nil {
+	if err := cmp.Or(grant.CheckService(issue.Name.Service), grant.CheckIssuer(s.Issuer.GetKind())); err != nil {
 		if grant.ReadAt.Before(request.Pending.ReceivedAt) {
 			return nil, errGrantOutdated
 		}
 		return nil, refuseIf("NotGranted", err)
 	}
-	issue.AcceptsTerms = true
+	issue.AcceptsTerms, issue.UsesRSA = true, s.Issuer == objects.IssuerRSA
 	return s.kind.issueCertificate(ctx, s.Registry, request, issue)
 }
 

@@ -68,7 +68,10 @@ func TestPodRequestOfVersion1(t *testing.T) {
 		"ignored":                          func(r *request, _ *objects.Pod) { r.Status.Conditions = []metav1.Condition{{Type: "Denied"}} },
 		"pending":                          func(_ *request, p *objects.Pod) { p.UID = "successor" },
 		"PodMismatch: pod shop-0 does not": func(r *request, _ *objects.Pod) { r.Spec.NodeName = "other" },
-		"PodMismatch: pod shop-0 has no":   func(_ *request, p *objects.Pod) { p.MountsCertificate = false },
+		"PodMismatch: pod shop-0 has no":   func(_ *request, p *objects.Pod) { clear(p.MountsCertificate[:]) },
+		"PodMismatch: pod shop-0 has no podCertificate volume for signer septet.internal/pod-rsa": func(r *request, _ *objects.Pod) {
+			r.Spec.SignerName += "-rsa"
+		},
 		"InvalidUnverifiedUserAnnotations": func(r *request, _ *objects.Pod) {
 			r.Spec.UnverifiedUserAnnotations = map[string]string{"septet.internal/service": "billing"}
 		},
@@ -76,7 +79,7 @@ func TestPodRequestOfVersion1(t *testing.T) {
 			r.Spec.StubPKCS10Request = testutil.Must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), weakKey))
 		},
 	} {
-		pod := &objects.Pod{ServiceAccount: "shop", NodeName: "node", IsActive: true, MountsCertificate: true}
+		pod := &objects.Pod{ServiceAccount: "shop", NodeName: "node", IsActive: true, MountsCertificate: [...]bool{true, false}}
 		pod.Namespace, pod.Name, pod.UID = "retail", "shop-0", "pod-uid"
 		complete := &request{TypeMeta: metav1.TypeMeta{Kind: "PodCertificateRequest"}, ObjectMeta: testMeta, Spec: certificatesv1.PodCertificateRequestSpec{
 			SignerName: objects.SignerName, PodName: pod.Name, PodUID: pod.UID, ServiceAccountName: "shop", NodeName: "node", MaxExpirationSeconds: new(int32(3600)),
@@ -127,6 +130,8 @@ func TestCertManagerRequest(t *testing.T) {
 		{"isCA", true, "isCA is set"},
 		{"issuerRef", map[string]string{"kind": "Issuer", "name": "septet"}, "ignored"},
 		{"issuerRef", map[string]string{"group": objects.Group, "name": "septet"}, "expected SeptetIssuer and septet"},
+		{"issuerRef", map[string]string{"group": objects.Group, "kind": objects.IssuerKind, "name": "septet-rsa"}, accepted},
+		{"issuerRef", map[string]string{"group": objects.Group, "kind": objects.IssuerKind, "name": "rsa"}, "septet or septet-rsa"},
 		{"request", []byte("text"), "not a CSR"},
 		{"request", make([]byte, 20_000), "the CSR has 20000 bytes"},
 		{"request", pem.EncodeToMemory(block), "does not prove possession"},

@@ -3,6 +3,7 @@ package trust
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -28,10 +29,7 @@ const (
 	fieldOwner     = client.FieldOwner("septet-kubernetes")
 )
 
-// BundleName is that of the ClusterTrustBundle. The API server requires the signer's name as its prefix.
-var BundleName = strings.ReplaceAll(objects.SignerName, "/", ":") + ":roots"
-
-// A BundlePublisher keeps the ClusterTrustBundle equal to the roots of Septet. It is safe for concurrent use.
+// A BundlePublisher keeps each issuer's ClusterTrustBundle equal to the roots of Septet. It is safe for concurrent use.
 type BundlePublisher struct {
 	// Kind is empty if the API server has no ClusterTrustBundle.
 	Kind   schema.GroupVersionKind
@@ -78,9 +76,18 @@ func (p *BundlePublisher) publishRoots(ctx context.Context, isForced bool) error
 	if isPublished(bundle) {
 		return nil
 	}
-	object := objects.NewUnstructured(p.Kind)
-	object.SetName(BundleName)
-	object.Object["spec"] = map[string]any{"signerName": objects.SignerName, "trustBundle": encodeDistinctRoots(bundle)}
+	if err := errors.Join(p.writeBundle(ctx, objects.IssuerFROST, bundle), p.writeBundle(ctx, objects.IssuerRSA, bundle.WithRSA())); err != nil {
+		return err
+	}
+	p.published.Store(bundle)
+	return nil
+}
+
+func (p *BundlePublisher) writeBundle(ctx context.Context, issuer objects.Issuer, bundle *verify.Bundle) error {
+	signerName, object := issuer.QualifyName(objects.SignerName), objects.NewUnstructured(p.Kind)
+	name := strings.ReplaceAll(signerName, "/", ":") + ":roots" // The API server requires the signer's name as the prefix.
+	object.SetName(name)
+	object.Object["spec"] = map[string]any{"signerName": signerName, "trustBundle": encodeDistinctRoots(bundle)}
 	patch, err := json.Marshal(object)
 	if err != nil {
 		return err
@@ -88,9 +95,8 @@ func (p *BundlePublisher) publishRoots(ctx context.Context, isForced bool) error
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	if err := p.Client.Patch(ctx, object, client.RawPatch(types.ApplyPatchType, patch), fieldOwner, client.ForceOwnership); err != nil {
-		return fmt.Errorf("write ClusterTrustBundle %s: %w", BundleName, err)
+		return fmt.Errorf("write ClusterTrustBundle %s: %w", name, err)
 	}
-	p.published.Store(bundle)
 	return nil
 }
 

@@ -24,7 +24,7 @@ const (
 	configMapWorkerCount = 8
 )
 
-// A ConfigMapWriter fills each ConfigMap named objects.ConfigMapName. It creates none, so it needs no access to any other.
+// A ConfigMapWriter fills each ConfigMap of its Source's issuer. It creates none, so it needs no access to any other.
 type ConfigMapWriter struct {
 	Source     *Source
 	ConfigMaps *objects.Store[objects.ConfigMap]
@@ -35,7 +35,9 @@ type ConfigMapWriter struct {
 
 // Run returns when ctx ends.
 func (w *ConfigMapWriter) Run(ctx context.Context) error {
-	return fairqueue.Run(ctx, fairqueue.Config{Name: "configmaps", WorkerCount: configMapWorkerCount, Watch: w.watchChanges, Reconcile: w.reconcileConfigMap, Logger: w.Logger})
+	return fairqueue.Run(ctx, fairqueue.Config{
+		Name: w.Source.Issuer.QualifyName("configmaps"), WorkerCount: configMapWorkerCount, Watch: w.watchChanges, Reconcile: w.reconcileConfigMap, Logger: w.Logger,
+	})
 }
 
 func (w *ConfigMapWriter) watchChanges(ctx context.Context, enqueue func(fairqueue.Key)) error {

@@ -1,10 +1,13 @@
 // Package trust gives pods the cluster's roots and its CRL: in a ClusterTrustBundle, in ConfigMaps and over HTTP.
 //
-// Invariant: a process publishes nothing before a quorum has confirmed it, so no replica can make a new pod of the
-// controller go back to earlier roots or an earlier CRL.
+// Invariants:
+//   - A process publishes nothing before a quorum has confirmed it, so no replica can make a new pod of the controller go
+//     back to earlier roots or an earlier CRL.
+//   - The RSA roots and their CRLs appear only under the names of objects.IssuerRSA.
 package trust
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -23,6 +26,10 @@ import (
 // pollInterval is the time between two looks at the client's memory.
 const pollInterval = 200 * time.Millisecond
 
+// rsaListTimeout bounds the wait for the first CRL of an RSA root. A server that checks CRLs rejects every certificate of a
+// root that has none, but a root that cannot sign must not stop the revocations of the others.
+const rsaListTimeout = 5 * time.Second
+
 // A snapshot is a confirmed CRL and its roots, in PEM. It is immutable.
 type snapshot struct {
 	list                              *revocation.List
@@ -37,19 +44,40 @@ func newSnapshot(list *revocation.List, roots, revocationList string) *snapshot 
 // A Source follows the CRL, on the leader and on each standby. It is safe for concurrent use.
 type Source struct {
 	Client *blocking.Client
+	Issuer objects.Issuer
 	latest atomic.Pointer[snapshot]
+	// incompleteSince is zero while each trusted RSA root has a CRL. Only Run uses it.
+	incompleteSince time.Time
 }
 
 // Run returns when ctx ends.
 func (s *Source) Run(ctx context.Context) {
 	go s.Client.WatchListState(ctx, func() {}) // The client fetches the CRL only while that is watched.
+	if s.Issuer == objects.IssuerRSA {
+		s.Client.FollowRSALists()
+	}
 	wait.UntilWithContext(ctx, func(context.Context) {
-		list, isCurrent := s.Client.RevocationList()
-		if previous := s.latest.Load(); !isCurrent || previous != nil && previous.list == list {
-			return
+		if list, isCurrent := s.Client.RevocationList(); isCurrent {
+			s.updateSnapshot(list, time.Now())
 		}
-		s.latest.Store(newSnapshot(list, string(credentials.EncodeCertificate(list.Bundle.ListCertificates()...)), string(credentials.EncodeRevocationLists(list.ListAll()))))
 	}, pollInterval)
+}
+
+func (s *Source) updateSnapshot(list *revocation.List, now time.Time) {
+	if previous := s.latest.Load(); previous != nil && previous.list == list {
+		return
+	}
+	trusted := list
+	if s.Issuer == objects.IssuerRSA {
+		trusted = revocation.WithRSA(list)
+	}
+	lists := trusted.ListAll()
+	if s.Issuer != objects.IssuerRSA || len(lists) == len(list.ListAll())+len(list.Bundle.RSARoots) {
+		s.incompleteSince = time.Time{}
+	} else if s.incompleteSince = cmp.Or(s.incompleteSince, now); now.Sub(s.incompleteSince) < rsaListTimeout {
+		return
+	}
+	s.latest.Store(newSnapshot(list, string(credentials.EncodeCertificate(trusted.Bundle.ListCertificates()...)), string(credentials.EncodeRevocationLists(lists))))
 }
 
 // HasList reports whether a quorum has ever confirmed a CRL. GetCertificateLifetime and a ConfigMapWriter require that.

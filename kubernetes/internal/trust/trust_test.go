@@ -7,9 +7,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 
+	"github.com/lomafreight/septet/internal/host/revocation"
 	"github.com/lomafreight/septet/kubernetes/internal/objects"
 	"github.com/lomafreight/septet/verify"
 )
@@ -51,5 +53,22 @@ func TestTrustBundleHasNoDuplicateAndOnlyCAs(t *testing.T) {
 	bundle := &verify.Bundle{ExtraRoots: []verify.ExtraRoot{{Certificate: own}, {Certificate: other}, {Certificate: other}, {Certificate: &x509.Certificate{Raw: []byte("leaf")}}}}
 	if encoded := encodeDistinctRoots(bundle); strings.Count(encoded, "BEGIN") != 2 {
 		t.Errorf("the bundle is %q, expected two certificates", encoded)
+	}
+}
+
+func TestMissingRSAListDelaysOnlyItsIssuerAndOnlyUntilTheTimeout(t *testing.T) {
+	bundle := &verify.Bundle{RSARoots: []verify.Root{{Certificate: &x509.Certificate{Raw: []byte("RSA")}, RSAID: 1}}}
+	list, start := &revocation.List{RevocationList: &x509.RevocationList{Raw: []byte("list")}, Bundle: bundle}, time.Now()
+	plain, trusting := new(Source), &Source{Issuer: objects.IssuerRSA}
+	if plain.updateSnapshot(list, start); !plain.HasList() || plain.latest.Load().roots != "" {
+		t.Errorf("the default issuer has the snapshot %v, expected one without the RSA root", plain.latest.Load())
+	}
+	for _, elapsed := range []time.Duration{0, rsaListTimeout - 1, rsaListTimeout} {
+		if trusting.updateSnapshot(list, start.Add(elapsed)); trusting.HasList() != (elapsed == rsaListTimeout) {
+			t.Fatalf("HasList is %t after %v", trusting.HasList(), elapsed)
+		}
+	}
+	if trusting.latest.Load().roots == "" {
+		t.Error("the snapshot lacks the RSA root")
 	}
 }
