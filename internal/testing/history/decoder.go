@@ -82,9 +82,20 @@ func (d *decoder) readLength(maxLength uint64) int {
 }
 
 // readMarker consumes the byte 0xff if it is next.
-func (d *decoder) readMarker() (isPresent bool) {
-	d.input, isPresent = bytes.CutPrefix(d.input, []byte{0xff})
+func (d *decoder) readMarker() bool { return d.readPrefix(0xff) }
+
+// readPrefix consumes marker if it is next.
+func (d *decoder) readPrefix(marker byte) (isPresent bool) {
+	d.input, isPresent = bytes.CutPrefix(d.input, []byte{marker})
 	return isPresent
+}
+
+// readOptionalStrings reads a list of strings that follows marker, if that is next.
+func (d *decoder) readOptionalStrings(marker byte, maxLength, maxCount uint64) []string {
+	if !d.readPrefix(marker) {
+		return nil
+	}
+	return readList(d, maxCount, func(d *decoder) string { return d.readString(maxLength) })
 }
 
 // readPresence reads the first byte of an optional value.

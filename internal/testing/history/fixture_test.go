@@ -128,7 +128,7 @@ func (f *fixture) getNoteText() string {
 }
 
 func (f *fixture) sealSlot(entries [][]byte, nextEpoch int) {
-	names := newNameModel(parameters{})
+	names := newNameModel(genesis{})
 	for instance, address := range f.endpoints {
 		*names.getLease(instanceName{"web", instance}) = lease{holder: &host{datacenter: "dc"}, address: address, endAge: 1}
 	}

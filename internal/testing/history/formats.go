@@ -159,6 +159,9 @@ type entry struct {
 	// root signs the entry. rootKey is set in a root entry, and otherwise unless root is 0.
 	root    uint64
 	rootKey publicKey
+	// rsa, unless it is zero, signs a certificate in place of root. permitted is set in a root entry.
+	rsa       rsaIssuer
+	permitted []string
 }
 
 func (d *decoder) readEntry() (e entry) {
@@ -196,6 +199,11 @@ func (d *decoder) readEntryExtension(e *entry) {
 	}
 	if e.tag == tagCertificate {
 		_, _, _, _ = d.readInt64(), d.readString(64), d.readString(64), d.readString(128)
+	}
+	if len(d.input) > 0 && e.tag == tagCertificate {
+		e.rsa = d.readRSAIssuer()
+	} else if len(d.input) > 0 && e.tag == tagRoot {
+		e.permitted = d.readPermitted()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -177,8 +176,10 @@ func (c *checker) verifyWrite(o *observation, r receipt) error {
 		return fmt.Errorf("certificate with serial number %v is not entry %d", leaf.SerialNumber, r.index)
 	case leaf.IsCA || !bytes.Equal(leaf.RawSubjectPublicKeyInfo, o.PublicKeyInfo):
 		return errors.New("certificate is not a leaf for the requested key")
-	case !slices.Equal(leaf.DNSNames, []string{serviceName, o.Instance + "." + serviceName}):
-		return fmt.Errorf("certificate has DNS names %q, expected those of instance %s of %s", leaf.DNSNames, o.Instance, o.Service)
+	case !hasNames(leaf, append([]string{serviceName, o.Instance + "." + serviceName}, e.request.extraNames...)):
+		return fmt.Errorf("certificate has DNS names %q and addresses %v, expected those of instance %s of %s and %q", leaf.DNSNames, leaf.IPAddresses, o.Instance, o.Service, e.request.extraNames)
+	case e.rsa.id != 0:
+		return e.rsa.verifyCertificate(leaf)
 	case e.root == 0:
 		return leaf.CheckSignatureFrom(root)
 	case !e.rootKey.verifySignature(leaf.RawTBSCertificate, leaf.Signature):

@@ -57,8 +57,7 @@ type incarnationModel struct {
 func (d *decoder) readOptionalIncarnation() int64 { return d.readOptionalInt64(0xfe) }
 
 func (d *decoder) readOptionalInt64(marker byte) int64 {
-	var isPresent bool
-	if d.input, isPresent = bytes.CutPrefix(d.input, []byte{marker}); !isPresent {
+	if !d.readPrefix(marker) {
 		return 0
 	}
 	return d.readInt64()

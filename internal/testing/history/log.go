@@ -78,7 +78,7 @@ func (c *checker) replayLog(log [][]byte) {
 		}
 	}
 	root, _ := x509.ParseCertificate(c.chain.getLatest().rootCertificate) // verifyWrite reports an invalid root.
-	roots, members, names := rootModel{}, newMemberModel(c.chain), newNameModel(c.chain.genesis.parameters)
+	roots, members, names := rootModel{}, newMemberModel(c.chain), newNameModel(c.chain.genesis)
 	var nextSampleCount int64
 	for s, err := range decodeSlots(log) {
 		if err != nil {
@@ -92,7 +92,9 @@ func (c *checker) replayLog(log [][]byte) {
 			names.parameters = s.recovery.parameters
 			names.stateVersion = version
 		}
-		names.applySlot(s, c.chain.memberships[c.chain.findEpoch(s.size)].getQuorum())
+		if err := names.applySlot(s, c.chain.memberships[c.chain.findEpoch(s.size)].getQuorum()); err != nil {
+			c.recordResult(Issuance, nil, err)
+		}
 		isRootChecked := names.isExact()
 		// A large trie is sampled, at the cost of about one leaf per entry or queued update.
 		if changeCount := s.size + names.updateCount; !isRootChecked && (changeCount >= nextSampleCount || s.size == int64(len(log))) {
@@ -109,14 +111,14 @@ func (c *checker) replayLog(log [][]byte) {
 	}
 }
 
-// CheckEntries checks the signatures, issuers and name roots of a log whose members do not change.
+// CheckEntries checks the signatures, issuers, extra names and name roots of a log whose members do not change.
 func CheckEntries(log [][]byte) error {
 	g, err := decode(log[0][2:], (*decoder).readGenesis) // after the version and the tag
 	if err != nil {
 		return err
 	}
 	genesisHash, members := hashMessage("genesis", tlog.Hash{}, g.encoded), &membership{members: readList(&decoder{input: g.encodedMembers}, 16, (*decoder).readMember)}
-	roots, names := rootModel{}, newNameModel(g.parameters)
+	roots, names := rootModel{}, newNameModel(g)
 	for s, err := range decodeSlots(log) {
 		if err != nil {
 			return err
@@ -126,8 +128,7 @@ func CheckEntries(log [][]byte) error {
 				return fmt.Errorf("entry %d lacks a valid signature of its author", r.index)
 			}
 		}
-		names.applySlot(s, members.getQuorum())
-		err = errors.Join(roots.applySlot(s, nil), names.verifyRoot(s, members))
+		err = errors.Join(names.applySlot(s, members.getQuorum()), roots.applySlot(s, nil), names.verifyRoot(s, members))
 		if err != nil {
 			return err
 		}

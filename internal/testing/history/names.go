@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -72,7 +73,8 @@ func (l *lease) endLease() {
 type nameModel struct {
 	parameters
 	incarnationModel
-	age int64
+	domain string
+	age    int64
 	// slotStateVersion is the version at the start of the current slot.
 	slotStateVersion uint64
 	// revocationListIndex is 0 until a CRL is logged under state version 2 or later.
@@ -86,9 +88,9 @@ type nameModel struct {
 	instanceCount int
 }
 
-func newNameModel(initial parameters) *nameModel {
+func newNameModel(g genesis) *nameModel {
 	return &nameModel{
-		parameters: initial, hosts: map[publicKey]*host{}, hostsByName: map[string]*host{}, grants: map[string]grant{},
+		parameters: g.parameters, domain: g.domain, hosts: map[publicKey]*host{}, hostsByName: map[string]*host{}, grants: map[string]grant{},
 		tokenGroups: map[publicKey]string{}, leases: map[string]map[string]*lease{},
 		incarnationModel: incarnationModel{
 			incarnationsByID: map[int64]*incarnation{}, incarnationsByIndex: map[uint64]*incarnation{}, openBlocks: map[string][]uint64{},
@@ -141,12 +143,17 @@ func (m *nameModel) hasOptionalEndpoint() bool {
 	return false
 }
 
-// applySlot applies s, whose members have the given quorum.
-func (m *nameModel) applySlot(s slot, quorum int) {
+// applySlot applies s, whose members have the given quorum. It returns an error for an issuer or an extra name outside a grant.
+func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 	m.slotStateVersion = m.stateVersion
 	for _, r := range s.requests {
+		var granted grant
 		if author := m.hosts[r.author]; author != nil {
+			granted = m.grants[author.group]
 			m.applyHostRequest(r, author, s.seal.age)
+		}
+		if r.tag == tagIssue {
+			err = errors.Join(err, granted.checkIssue(r, m.domain))
 		}
 		m.applyRequest(r, s.seal.age, quorum)
 	}
@@ -157,6 +164,7 @@ func (m *nameModel) applySlot(s slot, quorum int) {
 	m.updateQueuedEndpoints(s.size - 1)
 	m.settleIncarnations(s.size - int64(len(s.entries)))
 	m.age = s.seal.age
+	return err
 }
 
 // applyHostRequest applies the effects of r that depend on its author.

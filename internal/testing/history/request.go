@@ -36,6 +36,9 @@ const (
 	tagRotateSigningKey     = 49
 	tagMarkHostsDown        = 56
 	tagMarkIncarnationsDown = 64
+	tagAddRSARoot           = 80
+	tagCertifyRSARoot       = 81
+	tagRetireRSARoot        = 83
 )
 
 type instanceName struct{ service, instance string }
@@ -66,6 +69,9 @@ type request struct {
 	path                         *signaturePath
 	root                         uint64
 	revokedIndex                 int64
+	usesRSA                      bool
+	rsa                          rsaIssuer
+	extraNames, permitted        []string
 	keepsInstance                bool
 	added                        []member
 	options                      endpointOptions
@@ -135,7 +141,10 @@ func (r *request) isSignedByAuthor(genesisHash tlog.Hash) bool {
 
 func (d *decoder) readPattern() string { return d.readString(127) }
 
-type grant struct{ services, networks []string }
+type grant struct {
+	services, networks, issuers, dnsSuffixes []string
+	certifiesAddresses                       bool
+}
 
 func (d *decoder) readGrant() (g grant) {
 	g.services = readList(d, 255, (*decoder).readPattern)
@@ -146,6 +155,7 @@ func (d *decoder) readGrant() (g grant) {
 	g.networks, _ = readList(d, 255, (*decoder).readLabel), d.readFixed(4+4)
 	if isExtended {
 		d.readOptionalInt64(0xff) // max_lifetime
+		g.issuers, g.dnsSuffixes, g.certifiesAddresses = d.readOptionalStrings(0xfe, 63, 255), d.readOptionalStrings(0xfd, 253, 48), d.readPrefix(0xfc)
 		_, _, _ = d.readInt64(), d.readString(64), d.readString(64)
 	}
 	return g
@@ -167,6 +177,7 @@ func (d *decoder) readOperation(r *request) {
 	case tagIssue:
 		d.input = bytes.TrimPrefix(d.input, []byte{0xff})                         // accepts_terms
 		r.incarnation, _ = d.readOptionalIncarnation(), d.readOptionalInt64(0xfd) // lifetime
+		r.usesRSA, r.extraNames = d.readPrefix(0xfc), d.readOptionalStrings(0xfb, 253, 16)
 		r.name, r.options = d.readNameAndOptions()
 		r.address, r.publicKeyInfo = d.readString(255), d.readBytes(1100)
 	case tagRegister:
@@ -234,6 +245,8 @@ func (d *decoder) readOperation(r *request) {
 		d.readFixed(2)
 	case 58: // ReportLostRetirement
 		d.readFixed(33)
+	case tagAddRSARoot, tagCertifyRSARoot, tagRetireRSARoot, 82, 84: // ActivateRSARoot, AcknowledgeRSAShare
+		d.readRSAOperation(r)
 	case 53: // RecordLoss
 		d.skipLegacyRecovery()
 	default:
