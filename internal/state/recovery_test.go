@@ -43,6 +43,7 @@ func (h *harness) executeRecoveryBatch(plan *schema.RecoveryPlan) {
 	before := h.getView()
 	h.requireNoError(before.CheckRecovery(plan))
 	h.last = h.machine.ExecuteRecovery(plan)
+	h.history = append(h.history, h.last.Entries)
 	requireEqual(h, "batch is within MaxBatchEntries", len(h.last.Entries) <= MaxBatchEntries, true)
 	_, err := h.follower.Replay(h.last.Entries, CheckSignatures)
 	h.requireNoError(err)

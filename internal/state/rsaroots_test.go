@@ -78,6 +78,7 @@ func TestRSARootActivatesAfterEveryAcknowledgementAndRetiresItsPredecessor(t *te
 	h.requireRSAStatuses("active")
 	h.advanceWithRenewals(5 * time.Minute)
 	h.refuse(schema.Conflict, "must deal again", h.signRSAIssue("a"))
+	h.requireModelAgrees()
 }
 
 func TestDealingForAnotherKeyOrStateVersionIsRefused(t *testing.T) {
@@ -113,6 +114,8 @@ func TestIssuerAndExtraNamesStayWithinTheGrantAndTheRoot(t *testing.T) {
 	if last := outcomes[maxRSACertificatesPerBatch].Refusal; outcomes[maxRSACertificatesPerBatch-1].Refusal != nil || last == nil || last.Code != schema.Overloaded {
 		t.Errorf("the refusal of the last request is %v, expected only that one to be Overloaded", last)
 	}
+	h.replaceRoot() // The new root's entry has Permitted.
+	h.requireModelAgrees()
 }
 
 func TestOnlyTheAdminsExtendExtraNames(t *testing.T) {
@@ -155,6 +158,7 @@ func TestRecoveryKeepsOnlyTheRSARootsOfBothBranches(t *testing.T) {
 			h.applyRecovery(h.planRecovery(dropped))
 			h.execute()
 			h.requireRSAStatuses(test.expected)
+			h.requireModelAgrees()
 		})
 	}
 }

@@ -31,6 +31,9 @@ func decodeSlots(log [][]byte) iter.Seq2[slot, error] {
 			switch e.tag {
 			case tagCertificate, tagChange:
 				e.request.index, s.requests = e.index, append(s.requests, e.request)
+				if e.request.tag == tagReplaceRoot { // It announces a CRL at its own index, which has none.
+					s.revocationListIndex = e.index
+				}
 			case tagRevocationList, tagBundle:
 				s.revocationListIndex = e.index
 			case tagRecovery: // It announces a CRL at an index that has none.
