@@ -14,6 +14,11 @@ func (c *cluster) dealRSARoot(directory string) {
 	c.requireShell(fmt.Sprintf("septet rsa prepare %[1]s.json && septet rsa deal %[1]s.json --out %[1]s && septet rsa add %[1]s --timeout 1m", directory))
 }
 
+// formatRootCommand applies the subcommand of `septet rsa` to the root with status.
+func formatRootCommand(subcommand, status string) string {
+	return fmt.Sprintf(`septet rsa %s "$(septet rsa list | grep 'is %s' | grep -oE '[0-9]+' | sed -n 1p)" --timeout 1m`, subcommand, status)
+}
+
 // formatVerifyCommand checks the chain in the file chainPath against each source of roots and CRLs for the issuer with suffix.
 func formatVerifyCommand(suffix, chainPath string) string {
 	return fmt.Sprintf(`kubectl get clustertrustbundle septet.internal:pod%[1]s:roots -o jsonpath='{.spec.trustBundle}' >projected.pem
@@ -89,8 +94,9 @@ func TestOnlyWorkloadsThatAskGetTheRSARoots(t *testing.T) {
 	})
 	c.runSubtest("DealingAgain", func(c *cluster) {
 		c.dealRSARoot("second")
-		c.requireShell("septet rsa certify second --delay 1s --timeout 1m")
-		c.waitForCommand("septet rsa list", "is retiring", "is active")
+		c.requireShell("septet rsa certify second --timeout 1m")
+		c.waitForCommand("kubectl get clustertrustbundle septet.internal:pod-rsa:roots -o jsonpath='{.spec.trustBundle}' | grep -c BEGIN", "3\n")
+		c.waitForCommand(formatRootCommand("activate", "pending"))
 		c.savePodChain(c.requestPodCertificate(shop), "renewed.pem")
 		if count := len(parseCertificates(harness.ReadFile(c.t, "renewed.pem"))); count != 1 {
 			c.t.Fatalf("the chain has %d certificates, expected one of the self-signed root", count)
@@ -103,7 +109,7 @@ func TestOnlyWorkloadsThatAskGetTheRSARoots(t *testing.T) {
 		c.waitForRejection("-rsa", "shop.pem", "certificate revoked")
 		c.waitForRejection("-rsa", "renewed.pem", "certificate revoked")
 		c.waitForAcceptance("-rsa", "managed.pem")
-		c.requireShell(`septet rsa retire "$(septet rsa list | grep 'is retiring' | grep -oE '[0-9]+' | sed -n 1p)"`)
+		c.requireShell(formatRootCommand("retire", "retiring"))
 		c.waitForRejection("-rsa", "managed.pem", "unable to get local issuer")
 	})
 }
