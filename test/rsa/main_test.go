@@ -26,10 +26,10 @@ func runSeptet(cluster *harness.Cluster, arguments ...string) harness.Result {
 	return cluster.RunSeptet(append(arguments, "--timeout", harness.Timeout.String())...)
 }
 
-// grantExtraNames lets the host use both issuers, and certify loopback addresses and example.test.
-func grantExtraNames(cluster *harness.Cluster) {
-	runSeptet(cluster, "group", "set", "dev", "--service=*", "--network=127.0.0.0/8", "--issuer=frost,rsa", "--certify-addresses", "--dns-suffix=Example.Test.",
-		"--max-instances=100000", "--operations-per-minute=1000000").Expect(0)
+// grantExtraNames lets the host use both issuers, and certify loopback addresses and example.test. Flags extend the grant.
+func grantExtraNames(cluster *harness.Cluster, flags ...string) {
+	runSeptet(cluster, append([]string{"group", "set", "dev", "--service=*", "--network=127.0.0.0/8", "--issuer=frost,rsa", "--certify-addresses", "--dns-suffix=Example.Test.",
+		"--max-instances=100000", "--operations-per-minute=1000000"}, flags...)...).Expect(0)
 }
 
 // addRoot returns the directory of a dealing whose shares the members have.
