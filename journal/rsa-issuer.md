@@ -116,3 +116,10 @@ The target of 250 a second at a p99 of 150 ms was met in two runs and missed by 
 GOMAXPROCS=4 septet-fleet sites --json --setup-time 4s --rsa-issuer --fault bad-shares --fault-after -1s -- \
     --hosts 1000 --lookups-per-second 50000 --issuer rsa --rate 800 --instances 4000
 ```
+
+## The independent checker
+
+`internal/testing/history` checks each certificate's issuer and extra names against the author's grant and the root's `Permitted`, and its RSA root against the logged key and name.
+A log has only the hash of a `Bundle`, so the checker does not see a root become active or retire on schedule. It accepts any certified root that no request has retired.
+
+Replaying the state's RSA tests through it showed a rule that it and `docs/formats.md` lacked: ReplaceRoot sets the `_crl` leaf to its own index.

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math/big"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -96,12 +97,16 @@ func (g grant) checkIssue(r *request, domain string) error {
 	}
 }
 
-// hasNames reports whether the DNS names and the IP addresses of leaf are exactly names, in any order.
+// hasNames reports whether the DNS names and the IP addresses of leaf are exactly names, each kind in that order.
 func hasNames(leaf *x509.Certificate, names []string) bool {
-	actual := slices.Clone(leaf.DNSNames)
-	for _, address := range leaf.IPAddresses {
-		actual = append(actual, address.String())
+	var dnsNames []string
+	var addresses []net.IP
+	for _, name := range names {
+		if address := net.ParseIP(name); address != nil {
+			addresses = append(addresses, address)
+		} else {
+			dnsNames = append(dnsNames, name)
+		}
 	}
-	slices.Sort(actual)
-	return slices.Equal(actual, slices.Sorted(slices.Values(names)))
+	return slices.Equal(leaf.DNSNames, dnsNames) && slices.EqualFunc(leaf.IPAddresses, addresses, net.IP.Equal)
 }
