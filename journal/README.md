@@ -177,6 +177,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [septet run](septet-run.md)
 - [Consul's HTTP API, tags and metadata](consul-api.md)
 - [The fleet view](fleet-view.md)
+- [RSA certificates for pods](rsa-pods.md)
 
 ## Testing
 
@@ -194,6 +195,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Checking the promises and the upgrade under state version 2](promise-check-version-2.md)
 - [Contradictions between the documents of 17dd522](document-contradictions.md)
 - [The simulator's tests of the admin recovery](recovery-tests.md)
+- [RSA roots in the history checker](rsa-history-checker.md)
 
 ## Measuring
 

@@ -77,21 +77,6 @@ The encrypted shares stay in the log, so a member's signing key of that day is a
 
 A dealer or a parent CA is outside the five promises. Putting the root in every bundle would have extended that to the whole fleet, so a workload opts in.
 
-## Pods
-
-| How a pod asks | Assessment |
-|---|---|
-| `userAnnotations` of the volume | `v1alpha1` has none, and a ClusterTrustBundle would still need a second selector |
-| An annotation of the pod | it can change while the pod runs, and RBAC cannot name it |
-| **A second signer name, and a second issuer name for cert-manager** | the same in each API version; RBAC's `sign`, `attest` and `approve` name it |
-
-The manual's pods select bundles by signer with an empty label selector, so an RSA bundle under the first signer would have reached all of them.
-The ConfigMap has a second name too. Further keys in `septet-trust` would have put three copies of the CRL under one limit of 1 MiB, for workloads that need one.
-A field selector has one value, and RBAC limits a watch to a name only with one, so each issuer has its own cache. Each has its own workers as well: a request holds one for up to a minute while a root cannot sign.
-
-A controller that has just started has the logged CRL a round trip before the RSA signatures. Publishing it at once would remove the RSA CRLs from every ConfigMap
-at each restart, and nginx rejects a certificate whose root has none. Waiting without a limit would let a root that cannot sign stop all revocations. It waits up to 5 s.
-
 ## Further names
 
 An operator sets networks freely. If any host could certify an address in its networks, an operator could get a certificate for any database's address. So that, and each DNS suffix, takes the admins.
@@ -116,10 +101,3 @@ The target of 250 a second at a p99 of 150 ms was met in two runs and missed by 
 GOMAXPROCS=4 septet-fleet sites --json --setup-time 4s --rsa-issuer --fault bad-shares --fault-after -1s -- \
     --hosts 1000 --lookups-per-second 50000 --issuer rsa --rate 800 --instances 4000
 ```
-
-## The independent checker
-
-`internal/testing/history` checks each certificate's issuer and extra names against the author's grant and the root's `Permitted`, and its RSA root against the logged key and name.
-A log has only the hash of a `Bundle`, so the checker does not see a root become active or retire on schedule. It accepts any certified root that no request has retired.
-
-Replaying the state's RSA tests through it showed a rule that it and `docs/formats.md` lacked: ReplaceRoot sets the `_crl` leaf to its own index.
