@@ -77,6 +77,26 @@ The enrolment took 10.8 s and the first issuance 153 s. **Every phase is discard
 All 150,000 revocations committed, with a p99 of 79 s. From the receipt to the CRL of each of 96 hosts took 3.5 s at p99 and 8.2 s at worst, and an entry added 93 bytes of live heap.
 A replica's largest part in `churn` is threshold signing: 4.3 of 28 s for shares and 2.2 for nonces. Request checks take 2.8, execution 2.4 and the collector 2.3.
 
+### A fifth of that: 20,000 hosts, 400 with resolvers (the same commit)
+
+    SCALE=5 tools/fleet/measure-hosts churn,faulty-churn,faulty-burst,cold-restart,region-loss
+
+The rates are a fifth too, and no window applies. The lag was at most 3 ms, and no request failed.
+
+| Phase | Result | Lookups refused | Largest replica |
+|---|---|---|---|
+| `churn` | p50 169, p99 209, p99.9 216, stall 167; change p99 809 | 0 | 1.0 GB, 47 sockets |
+| `faulty-churn`, with one of six relays paused | p50 199, p99 583, p99.9 763, stall 268; change p99 905 | 0 | 1.0 GB, 47 sockets |
+| `faulty-burst` | 200,000 in 19.9 s | 0 | 1.0 GB, 47 sockets |
+| `cold-restart` | 200,000 in 31.3 s; **2,202 of 8,000 services then lacked an endpoint of a live host** | | 4.3 GB, 266 sockets |
+| `region-loss`, directly after it | p99 9,597, stall 6,455; out of DNS after 22.9 s; **12,353 answers and 501 services were wrong, and 537 live hosts opened another incarnation** | 24,043 of 214,426 | 5.1 GB, 368 sockets |
+
+**The last two are not diagnosed.** Each wrong answer that was printed omits a live host's endpoint, and the new incarnations suggest that live hosts were marked down after the restart. A simulated host
+without a resolver stays marked until its next request, where an agent would return by itself. A replica's memory also grew fourfold in the restart, and the loss of a region was not run
+on a fleet without it. Cold restarts of up to 3,333 hosts had passed the same check.
+
+`h11 --hosts 3000` did not finish its first issuance within the remaining 105 s.
+
 ### 40,000 hosts at 270 a second, sites 20 ms apart (the same commit and VM)
 
     tools/fleet/measure-hosts h2 --resolvers 300 --duration 15s
