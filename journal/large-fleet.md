@@ -116,6 +116,11 @@ on a fleet without it. Cold restarts of up to 3,333 hosts had passed the same ch
 | 623491d4 | `faulty-burst` at full size, without a window | collapsed: 323,000 in 193 s, and live hosts were marked |
 | 4236069d | `h10 --duration 15s`, on a Xeon with other work | 86.3% of the commits reached a caller, and a quiet host waited up to 3.7 s: both missed |
 
+### The cold restart again (99a7cb3e, `SCALE=5`)
+
+Alone it took 26.9 s, with 0.9 GB and 1,209 sockets on a replica. After `churn,faulty-churn,faulty-burst` it took 31.6 s, with 3.6 GB and 3,357 sockets. The two paused replicas
+then restarted 96,000 entries behind the others. Neither run marked a live host, so the false marks were not reproduced. Nothing between the two commits was meant to fix them.
+
 ## Open
 
 A valid latency at the full size needs the hosts on a second machine. The question for it: is the p99 of `churn` near the 248 ms that 3,000 hosts give at 1,500 certificates a second?
