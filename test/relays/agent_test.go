@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,8 @@ type agent struct {
 	*devcluster.Process
 	fleet                            *fleet
 	name, ip, configPath, dnsAddress string
+	// processID is for a sampler, which runs during a restart.
+	processID atomic.Int64
 }
 
 // startFleet runs the production relay unless canLie is set.
@@ -108,6 +111,7 @@ func (f *fleet) startRelay(number int) {
 
 func (a *agent) start() {
 	a.Process = harness.StartProcess(a.fleet.t, a.fleet.Path(a.name, "agent.log"), a.fleet.Executable, "agent", "--config", a.configPath)
+	a.processID.Store(int64(a.PID()))
 }
 
 // resolves reports whether the agent's answer for service has ip. It fails if the agent has no fresh answer.
@@ -226,7 +230,7 @@ func (f *fleet) requireAgentsStayListed() (stop func()) {
 
 // listPeers returns the remote addresses of the agent's TCP and UDP sockets.
 func (a *agent) listPeers() (addresses []string) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", a.PID())) // The pattern is valid.
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", a.processID.Load())) // The pattern is valid.
 	isOwn := map[string]bool{}
 	for _, path := range paths {
 		target, _ := os.Readlink(path) // It may be closed by now.
