@@ -79,7 +79,7 @@ func (c *cluster) createLoadPods() []*corev1.Pod {
 			}
 			pods[index] = &corev1.Pod{
 				ObjectMeta: metav1.ObjectMeta{Namespace: pod.Namespace, Name: pod.Name, UID: created.UID},
-				Spec:       corev1.PodSpec{NodeName: pod.Spec.NodeName, ServiceAccountName: pod.Spec.ServiceAccountName},
+				Spec:       corev1.PodSpec{NodeName: pod.Spec.NodeName, ServiceAccountName: pod.Spec.ServiceAccountName, Volumes: pod.Spec.Volumes},
 			}
 			return c.patchPodStatus(pod, fmt.Sprintf("10.244.%d.%d", index/250%256, index%250+1), corev1.ConditionTrue)
 		})
