@@ -49,6 +49,21 @@ A revoked host then keeps its access only with fresh rows of an enrolled accompl
 - Members abstained when they heard under a quarter of the hosts. Relays and two liars can show three correct members a third of the live hosts each. With one region of three dead
   that is 22%, which kept the region in DNS for two more minutes. The threshold is now a fifth. Some gap is inherent: a threshold t holds while more than 3t of the hosts live.
 
+## No path is suspended
+
+The two rules for the last four rounds marked live hosts. Those rounds were counted from the last delivery, while members count from the end of an outage or from the
+commit of an incarnation. After either, a host never dialled a member that had once answered a datagram, and a late host sent no datagram at all. A late host also ignored
+every acknowledgement, so after a restart of the members it never learned their clocks, and none of its rows counted although all arrived.
+
+| Option | Verdict |
+|---|---|
+| Repeat the four rounds when the set of reached members changes | Seven members that stop, and return behind a firewall, change nothing that the host sees. |
+| Repeat them every 21 s | Four dials in 21 s are the rate of one in each round. |
+| **Delete both rules; a starved host waits longer** | Chosen. With a loop delay of 1 s and a relay that takes 3 s, it sends no datagram and dials nobody in five minutes, where it sent 14 and dialled 2. |
+
+A host that no member answers now dials one in each round. A replica bounds the cost of that itself: a fifth of a core while a relay is connected.
+So `OverloadMakesAHostWithDatagramsDialOnlyBeforeItsDeadline`, which allowed four dials in five minutes, asserted the bug. `SilentClusterGetsOneCallInEachRound` replaces it.
+
 ## Costs that followed the fleet
 
 `BenchmarkLargeFleet` times each step on the event loop at 250,000 hosts, while the deadlines of a third of them pass. These are single runs on a busy 32-core Xeon.

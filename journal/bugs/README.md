@@ -298,6 +298,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An instance moves on a mark that does not concern the request](endpoints/move-on-an-unrelated-mark.md)
 - [After a new join, the agent applied the endpoint of a refused service](endpoints/moves-rejoin-applies-refused-endpoint.md)
 - [After a new join, an unusable service made the agent register another service's former address](endpoints/operator-rejoin-registers-former-address.md)
+- [A host suspended the paths of its heartbeats, and was marked down after an outage](endpoints/suspended-heartbeat-paths.md)
 - [Two liars with wrong clocks had a live host marked down](endpoints/redated-round-repeats-a-liar.md)
 - [After a new join, an unchanged setting made the agent register a former address](endpoints/rejoin-registers-former-address.md)
 - [After a new join, two refused instances with one directory got their new endpoints](endpoints/rejoin-shared-directory-gets-endpoints.md)

@@ -397,7 +397,7 @@ var mutants = []mutant{
 	},
 	{
 		"a late acknowledgement sets the estimate of a member's clock", "internal/names/heartbeat/signer.go",
-		"now-round.createdAt > MaxAckDelay || ", "",
+		"now-round.createdAt > round.maxAckDelay || ", "",
 		"internal/replica/liveness", "ForwarderCanNeitherFakeADeliveryNorDelayAMark",
 	},
 	{

@@ -17,7 +17,8 @@ import (
 //  2. Datagrams to the members whose acknowledgements the forwarder has not returned.
 //  3. After fallbackDelay without a delivery on those paths, a member that neither has reached forwards the round too.
 //
-// So an outage of some members, or a mark, makes no host dial a member that is running.
+// So an outage of some members, or a mark, makes no host dial a member that is running. No path is ever suspended: the
+// members restart their timeout at the end of an outage, and the host cannot observe that time.
 
 const (
 	// ForwarderTimeout is the time from the start of a round to its datagrams, unless the forwarder answers before.
@@ -30,15 +31,13 @@ const (
 	// each, that covers most of Timeout. A longer run is an outage, in which the rate returns to the usual one.
 	MaxPromptRetries = 8
 	retryDelay       = Interval / 8
-	// A host whose timer is later than maxLoopDelay has probably not read the answer yet, and further paths would only add to its load.
-	maxLoopDelay = 150 * time.Millisecond
+	// A host whose timer is over maxLoopDelay late is starved, and may not have read its answers. Further paths would add to its
+	// load, so each of the round's two waits grows by that delay, up to maxExtension.
+	maxLoopDelay, maxExtension = 150 * time.Millisecond, time.Second
+	// The round grows by delaysPerRound times that delay, for three timers and both waits, up to maxRoundDuration.
+	delaysPerRound, maxRoundDuration = 5, Timeout / 2
 	// rankLifetime bounds how long heartbeats keep a connection to a replica that is not the preferred one.
 	rankLifetime = 10 * time.Minute
-	// A member that has answered a datagram is not dialled for datagramLifetime. Its silence then shows an overload or an
-	// outage, which a whole fleet's handshakes would prolong. Relays may also flood its port, so the four rounds
-	// from lastResortDelay after a delivery until lastResortEnd dial it all the same.
-	datagramLifetime               = 10 * time.Minute
-	lastResortDelay, lastResortEnd = 3*Interval - maxClockError, Timeout - MaxAckDelay
 )
 
 // A Cluster carries the rounds of a Sender. No method calls its callback before it has returned.
@@ -75,16 +74,11 @@ type Sender struct {
 	// of the last round. Failed ones come last, so that a relay cannot steer every round to a liar.
 	fallbackAt        time.Duration
 	unreached, failed []schema.MemberID
-	// datagramExpiry holds, for each member that has answered a datagram, the time until which it is no candidate.
-	datagramExpiry map[schema.MemberID]time.Duration
-	// deliveredAt is the creation time of the last delivered round, or 0.
-	deliveredAt time.Duration
 }
 
 // Start sends heartbeats from delay on, until scope is cancelled.
 func (s *Sender) Start(scope *sched.Scope, delay time.Duration) {
 	s.scope, s.fallbackAt = scope, s.Scheduler.Now()+fallbackDelay
-	s.datagramExpiry = map[schema.MemberID]time.Duration{}
 	scope.After(delay, s.startRound)
 }
 
@@ -103,8 +97,8 @@ type delivery struct {
 	// pendingCount counts the paths that may still return acknowledgements.
 	pendingCount     int
 	hasSentDatagrams bool
-	// isHostLate is set if the host itself may be why the forwarder has not answered in time.
-	isHostLate bool
+	// extension is added to each wait of a starved host.
+	extension time.Duration
 }
 
 func (s *Sender) startRound() {
@@ -114,10 +108,7 @@ func (s *Sender) startRound() {
 	}
 	d := &delivery{Sender: s, Round: s.Signer.CreateRound(now, s.Cluster.GetHostKey(), s.Cluster.GetMembership(), s.ID, s.Index), scope: s.scope.NewChild(), pendingCount: 2}
 	d.scope.OnCancel(d.finishRound)
-	d.scope.After(ForwarderTimeout, func() {
-		d.scope.After(now+MaxAckDelay-s.Scheduler.Now(), d.scope.Close)
-		d.sendDatagrams()
-	})
+	d.scope.After(ForwarderTimeout, d.handleForwarderTimeout)
 	if member := s.chooseFallback(now, d.membership); member != nil {
 		d.fallbackMember, d.pendingCount = member.ID, d.pendingCount+1
 		s.Cluster.SendHeartbeat(d.scope, member, d.Call, func(reply *protocol.HeartbeatReply) {
@@ -133,18 +124,23 @@ func (s *Sender) startRound() {
 	})
 }
 
-// isLastResort reports whether a round from startedAt takes every path, whatever that may add to an overload.
-func (s *Sender) isLastResort(startedAt time.Duration) bool {
-	return s.deliveredAt != 0 && startedAt >= s.deliveredAt+lastResortDelay && startedAt < s.deliveredAt+lastResortEnd
+func (d *delivery) handleForwarderTimeout() {
+	elapsed := d.Scheduler.Now() - d.createdAt
+	if loopDelay := elapsed - ForwarderTimeout; loopDelay > maxLoopDelay {
+		d.extension, d.maxAckDelay = min(loopDelay, maxExtension), min(MaxAckDelay+delaysPerRound*loopDelay, maxRoundDuration)
+	}
+	d.scope.After(d.maxAckDelay-elapsed, d.scope.Close)
+	if d.extension > 0 && d.createdAt < d.fallbackAt {
+		d.scope.After(d.extension, d.sendDatagrams)
+	} else {
+		d.sendDatagrams()
+	}
 }
 
 // chooseFallback returns the member of the third path, or nil. The index spreads the hosts over the candidates.
 func (s *Sender) chooseFallback(now time.Duration, membership *schema.Membership) *schema.Member {
-	if now < s.fallbackAt || !s.Cluster.HasRelays() {
-		return nil
-	}
-	candidates := slices.DeleteFunc(slices.Clone(s.unreached), func(id schema.MemberID) bool { return !s.isLastResort(now) && now < s.datagramExpiry[id] })
-	if len(candidates) == 0 {
+	candidates := s.unreached
+	if now < s.fallbackAt || !s.Cluster.HasRelays() || len(candidates) == 0 {
 		return nil
 	}
 	first := int(s.Index) % len(candidates)
@@ -169,7 +165,7 @@ func (d *delivery) isDeliveredWithoutFallback() bool {
 func (d *delivery) hasReachedAll() bool { return d.reached == 1<<len(d.membership.Members)-1 }
 
 func (d *delivery) endPath() {
-	if d.pendingCount--; d.pendingCount == 0 || d.isDeliveredWithoutFallback() {
+	if d.pendingCount--; d.pendingCount == 0 || d.isDeliveredWithoutFallback() || d.hasReachedAll() {
 		d.scope.Close()
 	}
 }
@@ -178,14 +174,11 @@ func (d *delivery) sendDatagrams() {
 	if d.hasSentDatagrams || d.scope.Err() != nil {
 		return
 	}
-	if d.isHostLate = d.Scheduler.Now() > d.createdAt+ForwarderTimeout+maxLoopDelay && !d.isLastResort(d.createdAt); d.isHostLate {
-		return
-	}
 	if d.hasSentDatagrams = true; d.hasReachedAll() {
 		d.endPath()
 		return
 	}
-	scope := d.scope.WithTimeout(datagramTimeout)
+	scope := d.scope.WithTimeout(datagramTimeout + d.extension)
 	scope.OnCancel(d.endPath)
 	for position := range d.membership.Members {
 		if !d.reached.contains(position) {
@@ -206,7 +199,6 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 		if wire.Unmarshal(payload, &answer) != nil || answer.Round != column.Round || len(answer.Acks) != len(column.Rows) {
 			return
 		}
-		d.datagramExpiry[d.membership.Members[position].ID] = d.Scheduler.Now() + datagramLifetime
 		d.direct, d.reached = d.direct.merge(d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)), d.reached|1<<position
 		if d.hasReachedAll() || d.isDeliveredWithoutFallback() {
 			scope.Close()
@@ -226,15 +218,10 @@ func (d *delivery) finishRound() {
 		return
 	}
 	nextAt := d.createdAt + Interval
-	if d.isHostLate && !result.IsDelivered {
-		d.unreached = nil
-		d.Sender.scope.After(nextAt-d.Scheduler.Now(), d.startRound)
-		return
-	}
 	d.updateForwarder(result)
 	d.updateFallback()
 	if result.IsDelivered {
-		d.failureCount, d.deliveredAt = 0, d.createdAt
+		d.failureCount = 0
 	} else if d.failureCount++; d.failureCount <= MaxPromptRetries {
 		nextAt = d.createdAt + retryDelay
 		if len(d.unreached) > 0 && d.Cluster.HasRelays() { // A relay that fails at once must not use up the retries before the third path.
@@ -249,7 +236,7 @@ func (d *delivery) updateForwarder(result Result) {
 	switch {
 	case !d.GetResult(d.forwarded).IsDelivered:
 		d.rank, d.rankExpiry = (d.rank+1)%len(d.membership.Members), d.createdAt+rankLifetime
-		if result.IsDelivered {
+		if result.IsDelivered && d.extension == 0 {
 			d.demote()
 		}
 	case d.failureCount > MaxPromptRetries: // The outage says nothing about the preferred replica.
@@ -258,23 +245,14 @@ func (d *delivery) updateForwarder(result Result) {
 }
 
 func (d *delivery) updateFallback() {
-	if d.isDeliveredWithoutFallback() {
-		d.fallbackAt, d.unreached = d.createdAt+fallbackDelay, nil
-		for _, member := range d.membership.Members {
-			if d.direct.answered != 0 { // The round has ended before the last answers.
-				d.datagramExpiry[member.ID] = d.createdAt + datagramLifetime
-			}
-		}
+	if d.unreached = nil; d.isDeliveredWithoutFallback() {
+		d.fallbackAt = d.createdAt + fallbackDelay
 		return
 	}
-	d.unreached = nil
 	for position, member := range d.membership.Members {
 		if !d.reached.contains(position) {
 			d.unreached = append(d.unreached, member.ID)
 		}
-	}
-	if d.GetResult(d.fallback).IsDelivered {
-		clear(d.datagramExpiry)
 	}
 }
 

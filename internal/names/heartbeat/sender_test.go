@@ -35,6 +35,8 @@ type fakeCluster struct {
 	relayDelay time.Duration
 	// loopDelay is added to each timer and each message of the host.
 	loopDelay time.Duration
+	// clockOrigin is the Clock of each member at the time 0.
+	clockOrigin Clock
 
 	heardAt                   map[schema.MemberID]time.Duration
 	datagramTargets, dialed   []schema.MemberID
@@ -69,7 +71,7 @@ func (c *fakeCluster) recordRow(member schema.MemberID, row *protocol.HeartbeatR
 	if c.isMarked || slices.Contains(c.stopped, member) || !c.keys[member].VerifyRow(testID, row) {
 		return protocol.HeartbeatAck{}
 	}
-	clock := Clock(0).Add(c.Now())
+	clock := c.clockOrigin.Add(c.Now())
 	if c.hasWrongClocks && slices.Contains(c.liars, member) {
 		clock = loadClock(row[indexLength:]).Add(Timeout)
 	}
@@ -124,6 +126,14 @@ func (c *fakeCluster) SendDatagram(scope *sched.Scope, address string, payload [
 			return []protocol.HeartbeatAck{c.recordRow(member, &rows[0])}
 		})[0])
 	})
+}
+
+// restartMembers starts all members with new clocks and new deadlines.
+func (c *fakeCluster) restartMembers() {
+	c.stopped, c.clockOrigin = nil, c.clockOrigin.Add(time.Hour)
+	for _, id := range allMembers {
+		c.heardAt[id] = c.Now() + 3*time.Second // the members' time for hosts to reconnect
+	}
 }
 
 // requireHeard runs for five minutes, in which no quorum, liars included, may lack a row for maxSilence.
@@ -208,21 +218,50 @@ func TestLiarsWithWrongClocksCannotSilenceAHostWhoseDatagramsStop(t *testing.T) 
 	}
 }
 
-func TestOverloadMakesAHostWithDatagramsDialOnlyBeforeItsDeadline(t *testing.T) {
+// The host cannot tell when an outage ends, or whether its datagrams pass afterwards. The members restart their timeout then.
+func TestHostWhoseDatagramsStopDuringAnOutageIsHeardAfterIt(t *testing.T) {
+	for index := range uint32(42) {
+		c := startSender(index)
+		c.liars, c.selectRelayed = allMembers[5:], func() []schema.MemberID { return nil }
+		c.RunFor(time.Minute)
+		c.stopped = allMembers[:3+index%2*4]
+		c.RunFor(25*time.Second + time.Duration(index)*time.Second)
+		c.withoutDatagrams = allMembers
+		c.restartMembers()
+		c.requireHeard(t, Timeout-2*Interval)
+	}
+}
+
+func TestSilentClusterGetsOneCallInEachRound(t *testing.T) {
 	c := startSender(0)
 	c.selectRelayed = func() []schema.MemberID { return nil }
 	c.RunFor(time.Minute)
-	c.stopped = allMembers
-	if c.RunFor(5 * time.Minute); len(c.dialed) > 4 {
-		t.Errorf("the host has dialled %v, expected at most four members", c.dialed)
+	c.stopped, c.roundCount = allMembers, 0
+	if c.RunFor(5 * time.Minute); len(c.dialed) > c.roundCount || c.roundCount > 75+MaxPromptRetries {
+		t.Errorf("%d rounds have %d calls, expected at most %d rounds with one each", c.roundCount, len(c.dialed), 75+MaxPromptRetries)
 	}
 }
 
 func TestStarvedHostAddsNoTrafficAndKeepsItsRelay(t *testing.T) {
 	c := startSender(0)
 	c.loopDelay, c.relayDelay, c.roundCount = time.Second, 3*time.Second, 0
-	if c.RunFor(5 * time.Minute); len(c.datagramTargets) > 4*len(allMembers) || len(c.dialed) > 4 || c.demotionCount > 0 || c.roundCount > 75+4 {
-		t.Errorf("%d rounds have %d datagrams, calls to %v and %d demotions, expected only those of four rounds", c.roundCount, len(c.datagramTargets), c.dialed, c.demotionCount)
+	if c.RunFor(5 * time.Minute); len(c.datagramTargets)+len(c.dialed)+c.demotionCount > 0 || c.roundCount > 75 {
+		t.Errorf("%d rounds have %d datagrams, calls to %v and %d demotions, expected at most 75 and none", c.roundCount, len(c.datagramTargets), c.dialed, c.demotionCount)
+	}
+}
+
+// No row counts until the host has learned the members' new clocks.
+func TestStarvedHostIsHeardAfterAColdRestart(t *testing.T) {
+	for _, loopDelay := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, relayDelay := range []time.Duration{3 * time.Second, time.Hour} {
+			t.Run(fmt.Sprint(loopDelay, " ", relayDelay), func(t *testing.T) {
+				c := startSender(0)
+				c.loopDelay, c.relayDelay, c.stopped = loopDelay, relayDelay, allMembers
+				c.RunFor(time.Minute)
+				c.restartMembers()
+				c.requireHeard(t, Timeout)
+			})
+		}
 	}
 }
 

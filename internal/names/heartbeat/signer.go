@@ -43,9 +43,11 @@ type Round struct {
 	// Call goes to a Forwarder.
 	Call *protocol.Heartbeat
 
-	id         schema.IncarnationID
-	createdAt  time.Duration
-	membership *schema.Membership
+	id        schema.IncarnationID
+	createdAt time.Duration
+	// maxAckDelay is MaxAckDelay, unless the Sender of a starved host has raised it.
+	maxAckDelay time.Duration
+	membership  *schema.Membership
 	// rows has an element for each of Call.Rows, which are in the order of the membership.
 	rows []rowSource
 }
@@ -62,7 +64,7 @@ func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, memb
 	}
 	maps.DeleteFunc(s.members, func(id schema.MemberID, _ *memberState) bool { return membership.ByID(id) == nil })
 	count := len(membership.Members)
-	round := &Round{&protocol.Heartbeat{Rows: make([]protocol.AddressedRow, 0, count)}, id, now, membership, make([]rowSource, 0, count)}
+	round := &Round{&protocol.Heartbeat{Rows: make([]protocol.AddressedRow, 0, count)}, id, now, MaxAckDelay, membership, make([]rowSource, 0, count)}
 	for position := range membership.Members {
 		member := &membership.Members[position]
 		state := s.updateMember(member)
@@ -105,7 +107,7 @@ func (s *Signer) updateMember(member *schema.Member) *memberState {
 // A Result says what a Round has achieved.
 type Result struct {
 	// IsDelivered is set if a quorum has counted the heartbeat. No quorum then votes against the incarnation
-	// until Timeout after the creation of the Round.
+	// until Timeout after the creation of the Round, if the acknowledgements took at most MaxAckDelay.
 	IsDelivered bool
 	// IsRedated is set if a quorum has answered, but too few rows had a current date. The next Round has those dates.
 	IsRedated bool
@@ -132,7 +134,7 @@ func (r *Round) GetResult(tally Tally) Result {
 
 // CheckAcks takes the untrusted acknowledgements of the rows of round from firstRow on.
 func (s *Signer) CheckAcks(round *Round, now time.Duration, firstRow int, acks []protocol.HeartbeatAck) (tally Tally) {
-	if now-round.createdAt > MaxAckDelay || firstRow+len(acks) > len(round.rows) {
+	if now-round.createdAt > round.maxAckDelay || firstRow+len(acks) > len(round.rows) {
 		return Tally{}
 	}
 	for offset := range acks {
@@ -144,10 +146,15 @@ func (s *Signer) CheckAcks(round *Round, now time.Duration, firstRow int, acks [
 		}
 		tally.answered |= 1 << source.memberPosition
 		// A host whose clock has stood still, as in a suspended machine, dates its row too early.
-		if age, isCurrent := GetAge(&row.Row, clock); isCurrent && age <= now-round.createdAt+maxClockError {
+		age, isCurrent := GetAge(&row.Row, clock)
+		isCounted := isCurrent && age <= now-round.createdAt+maxClockError
+		if isCounted {
 			tally.counted |= 1 << source.memberPosition
 		}
-		state.ackedKey, state.clock, state.sampledAt = source.key, clock, round.createdAt
+		// A late sample must not postdate rows by over MaxAckDelay. It may predate them instead, so it replaces no estimate that works.
+		if state.ackedKey = source.key; !isCounted || now-round.createdAt <= MaxAckDelay {
+			state.clock, state.sampledAt = clock, max(round.createdAt, now-MaxAckDelay)
+		}
 	}
 	return tally
 }
