@@ -70,4 +70,10 @@ After a storm of 1,600,000, a real replica was ready 3.7 s after `kill -9`, and 
 ## Beyond 2^32 entries
 
 The fleet's log reaches that in 19 days. Reading found no 32-bit index in the store, the proofs, the sequence numbers or the auditor, and a test agreed: it pads a real log with
-copies of one entry, whose subtrees have one hash for each height, and stores only the tiles on two paths. The fixed size that remains is 2^38 entries, or three years at this rate without a pause.
+copies of one entry, whose subtrees have one hash for each height, and stores only the tiles on two paths.
+
+The log then ended at 2^38 entries, after three years at this rate. That was the file of leaf hashes nearing ext4's 16 TiB, and five levels of tiles would have ended it at 2^40. Neither needed a state version:
+the file continues in a second one, and an edge has a sixth level, under its own format version, only once that has a hash. The limit is now 2^43, or 105 years, since a sequence number is a log size and 20 more bits.
+
+The test at 2^38 did not end. An auditor wrote and synced one empty index file for each 2^20 entries that it skipped, which is 80,000 for a new auditor of a one-year-old log, and compared
+each number with all others at every start. The file before a gap now says where the gap ends.

@@ -102,7 +102,8 @@ func TestIndexOfAnEarlierReleaseMayLackTheSegmentsOfAGap(t *testing.T) {
 	const size = 2*segmentLength + 6
 	auditor := &Auditor{chain: f.GetChain(), head: f.GetHead(), firstIndex: size - 1}
 	testutil.RequireNoError(t, disk.WriteFile(directory, stateName, testutil.Must(auditor.encodeState()), 0o600))
-	testutil.RequireNoError(t, testutil.Must(openIndexWriter(directory, 0)).flush(size))
+	writer := testutil.Must(openIndexWriter(directory, 0))
+	testutil.RequireNoError(t, errors.Join(writer.flush(segmentLength), writer.flush(size)))
 	segmentPath := filepath.Join(string(directory), indexName, formatSegmentName(1))
 	testutil.RequireNoError(t, errors.Join(os.Remove(segmentPath), os.RemoveAll(filepath.Join(string(directory), indexName, "contiguous"))))
 	testutil.Must(Search(t.Context(), string(directory), Query{Limit: 1}))

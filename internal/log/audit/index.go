@@ -28,7 +28,7 @@ import (
 const (
 	indexName     = "index"
 	segmentLength = 1 << 20
-	// contiguousName is a file in an index that has every segment.
+	// contiguousName is a file in an index whose files cover every entry.
 	contiguousName = "contiguous"
 	// The buckets of services come first, then those of hosts.
 	bucketsPerField = 256
@@ -52,7 +52,8 @@ func getHostBucket(host string) int { return bucketsPerField + getServiceBucket(
 func formatSegmentName(number int64) string { return fmt.Sprintf("%06d", number) }
 
 type segmentHeader struct {
-	// logSize is the number of entries that had been audited when the file was written.
+	// logSize is the number of entries that had been audited or skipped when the file was written. The segments
+	// between this one and that of index logSize have no record and need no file.
 	logSize int64
 	// ends holds the end of each bucket, counted from the first.
 	ends [bucketCount]uint32
@@ -121,17 +122,19 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 	return w, nil
 }
 
-// makeContiguous adds an empty file for each earlier segment that is not among numbers, and marks the index as having all.
+// makeContiguous covers each run of earlier segments that are not among numbers with an empty file, and marks the index.
 func (w *indexWriter) makeContiguous(numbers []int64) error {
-	for number := range w.number {
-		if !slices.Contains(numbers, number) {
-			if err := (&indexWriter{directory: w.directory, number: number}).writeSegment((number + 1) * segmentLength); err != nil {
+	if _, err := w.directory.ReadFile(contiguousName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var expected int64
+	for _, number := range numbers {
+		if expected < number && number <= w.number {
+			if err := (&indexWriter{directory: w.directory, number: expected}).writeSegment(number * segmentLength); err != nil {
 				return err
 			}
 		}
-	}
-	if _, err := w.directory.ReadFile(contiguousName); !errors.Is(err, fs.ErrNotExist) {
-		return err
+		expected = number + 1
 	}
 	return disk.WriteFile(w.directory, contiguousName, nil, 0o600)
 }
@@ -153,11 +156,11 @@ func (w *indexWriter) add(record *Record) error {
 
 // seekSegment moves to the segment of index, once all earlier entries have been added.
 func (w *indexWriter) seekSegment(index int64) error {
-	for w.number < index/segmentLength {
-		if err := w.writeSegment((w.number + 1) * segmentLength); err != nil {
+	if number := index / segmentLength; w.number < number {
+		if err := w.writeSegment(number * segmentLength); err != nil {
 			return err
 		}
-		w.number, w.records = w.number+1, recordArena{}
+		w.number, w.records = number, recordArena{}
 		for i := range w.buckets {
 			w.buckets[i] = w.buckets[i][:0]
 		}
@@ -230,7 +233,7 @@ func checkSegments(stateDirectory string, logSize int64) error {
 		}
 		return readFirstIndex(stateDirectory)
 	})
-	for number := range logSize/segmentLength + 1 {
+	for number := int64(0); number <= logSize/segmentLength; number++ {
 		end := (number + 1) * segmentLength
 		file, err := openSegment(stateDirectory, number)
 		if errors.Is(err, fs.ErrNotExist) && end <= getFirstIndex() {
@@ -248,6 +251,7 @@ func checkSegments(stateDirectory string, logSize int64) error {
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
+		number = max(number, min(file.logSize, logSize)/segmentLength-1)
 	}
 	return nil
 }

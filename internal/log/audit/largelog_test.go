@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -13,10 +14,19 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// The log crosses 2^32 entries, where it also gains its fifth level of tiles. Its hash files are sparse.
+// At 2^32 entries the log gains its fifth level of tiles, at 2^38 a second file of leaf hashes, and at 2^40 its sixth level.
+// Its hash files are sparse.
 func TestLogAndAuditBeyondFourBillionEntries(t *testing.T) {
 	t.Parallel()
-	const boundary = 1 << 32
+	for _, boundary := range []int64{1 << 32, 1 << 38, 1 << 40, 1<<43 - 1<<16} {
+		t.Run(fmt.Sprint(boundary), func(t *testing.T) {
+			t.Parallel()
+			checkLogAcrossBoundary(t, boundary)
+		})
+	}
+}
+
+func checkLogAcrossBoundary(t *testing.T, boundary int64) {
 	f := newFixture(t)
 	earlyHead := f.GetHead()
 	f.SkipEntries(boundary - 400)
@@ -37,10 +47,15 @@ func TestLogAndAuditBeyondFourBillionEntries(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if len(result.Records) != 900 || !slices.ContainsFunc(result.Records, func(r Record) bool { return r.Index < boundary }) ||
 		!slices.ContainsFunc(result.Records, func(r Record) bool { return r.Index > boundary }) {
-		t.Errorf("the search finds %d records, expected 900 on both sides of index 2^32", len(result.Records))
+		t.Errorf("the search finds %d records, expected 900 on both sides of index %d", len(result.Records), boundary)
+	}
+
+	if numbers := testutil.Must(listSegments(config.Directory)); len(numbers) > 3 {
+		t.Errorf("the search index has %d files, expected none within the gap", len(numbers))
 	}
 
 	// A reopened store reads from its files what the first had in memory.
+	testutil.RequireNoError(t, f.Store.Maintain())
 	testutil.RequireNoError(t, f.Store.Close())
 	f.Store, err = logstore.Open(disk.Directory(f.directory))
 	testutil.RequireNoError(t, err)
@@ -56,6 +71,6 @@ func TestLogAndAuditBeyondFourBillionEntries(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, tlog.CheckTree(proof, head.Size, head.Root, earlyHead.Size, earlyHead.Root))
 	if int64(len(entries)) != head.Size-snapshotSize || revokedIndex <= boundary {
-		t.Errorf("read %d entries and revoked index %d, expected %d and one above 2^32", len(entries), revokedIndex, head.Size-snapshotSize)
+		t.Errorf("read %d entries and revoked index %d, expected %d and one above %d", len(entries), revokedIndex, head.Size-snapshotSize, boundary)
 	}
 }

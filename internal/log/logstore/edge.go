@@ -21,10 +21,19 @@ type edge struct {
 	tiles  [levelCount][]byte
 }
 
+// Wire omits an empty top level, as the releases that have no such level do.
 func (e *edge) Wire(c *wire.Codec) {
-	c.Version(formatVersion)
+	const topLevelVersion = formatVersion + 1
+	version := uint8(formatVersion)
+	if len(e.tiles[levelCount-1]) > 0 {
+		version = topLevelVersion
+	}
+	if wire.Uint8(c, &version); version != formatVersion && version != topLevelVersion {
+		c.Fail(fmt.Errorf("format version is %d, expected %d or %d", version, formatVersion, topLevelVersion))
+		return
+	}
 	c.Bytes(&e.bundle, MaxBundleLength)
-	for level := range e.tiles {
+	for level := range levelCount - int(topLevelVersion-version) {
 		c.Bytes(&e.tiles[level], TileWidth*tlog.HashSize)
 	}
 }

@@ -11,13 +11,10 @@ import (
 	"syscall"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 )
 
-// The file hashes-L holds tile N of level L at offset N*storedTileLength, and may be sparse.
-//
 // The file entries/S is a segment of segmentWidth bundles. It begins with one slot per bundle,
 // offset[8] length[4], which is zero for an absent bundle. The zstd frames follow in the order in
 // which they were written.
@@ -42,25 +39,19 @@ var (
 // tileFiles stores full tiles without verifying them. Reads may run at any time; the caller
 // serializes all other calls.
 type tileFiles struct {
-	directory disk.FS
-	hashFiles [levelCount]disk.File
-	segments  disk.FS
-
-	unsyncedLevels [levelCount]bool
+	hashFiles
+	segments disk.FS
 	// segment is the only segment with unsynced writes, or nil.
 	segment       disk.File
 	segmentNumber int64
 }
 
 func openTileFiles(directory disk.FS) (*tileFiles, error) {
-	f := &tileFiles{directory: directory}
+	f := new(tileFiles)
 	var err error
 	f.segments, err = directory.Sub(segmentDirectoryName)
-	for level := 0; err == nil && level < levelCount; level++ {
-		f.hashFiles[level], err = disk.OpenOrCreate(directory, formatHashFileName(level), 0o600)
-	}
 	if err == nil {
-		err = directory.Sync()
+		err = f.openHashFiles(directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.close())
@@ -69,11 +60,9 @@ func openTileFiles(directory disk.FS) (*tileFiles, error) {
 }
 
 func (f *tileFiles) close() error {
-	var err error
-	for _, file := range append(f.hashFiles[:], f.segment) {
-		if file != nil {
-			err = errors.Join(err, file.Close())
-		}
+	err := f.closeHashFiles()
+	if f.segment != nil {
+		err = errors.Join(err, f.segment.Close())
 	}
 	return err
 }
@@ -88,32 +77,6 @@ func classifyReadError(err error) error {
 	default:
 		return err
 	}
-}
-
-func formatHashFileName(level int) string { return fmt.Sprintf("hashes-%d", level) }
-
-// readHashTile reads the stored rows of tile into nodes.
-func (f *tileFiles) readHashTile(tile tlog.Tile, nodes *hashTile, isUncached bool) error {
-	var file disk.Reader = f.hashFiles[tile.L]
-	if isUncached {
-		// A deleted file is still open, and no repair would restore its name.
-		if uncached, err := f.directory.OpenUncached(formatHashFileName(tile.L)); err == nil {
-			defer uncached.Close()
-			file = uncached
-		}
-	}
-	if _, err := file.ReadAt(nodes[:storedTileLength], tile.N*storedTileLength); err != nil {
-		return classifyReadError(err)
-	}
-	if *nodes.getNode(groupHeight, 0) == (tlog.Hash{}) {
-		return ErrMissing
-	}
-	return nil
-}
-
-func (f *tileFiles) writeHashTile(tile tlog.Tile, nodes *hashTile) error {
-	f.unsyncedLevels[tile.L] = true
-	return disk.OverwriteDamaged(f.hashFiles[tile.L], nodes[:storedTileLength], tile.N*storedTileLength)
 }
 
 func formatSegmentName(number int64) string { return fmt.Sprintf("%07d", number) }
@@ -235,14 +198,10 @@ func (f *tileFiles) syncSegment() error {
 
 // sync makes all earlier writes durable.
 func (f *tileFiles) sync() error {
-	err := f.syncSegment()
-	for level, isUnsynced := range f.unsyncedLevels {
-		if err == nil && isUnsynced {
-			err = f.hashFiles[level].Sync()
-		}
+	if err := f.syncSegment(); err != nil {
+		return err
 	}
-	clear(f.unsyncedLevels[:])
-	return err
+	return f.syncHashFiles()
 }
 
 // removeSegments removes the segments that hold only bundles before firstBundle.

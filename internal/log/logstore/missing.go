@@ -104,7 +104,7 @@ func (m *missingState) validate(size int64) error {
 
 func (m *missingState) Wire(c *wire.Codec) {
 	wire.Int64(c, &m.firstBundle)
-	for i := range m.numbers {
+	for i := range len(m.numbers) - 1 { // the only tile of the top level is in the edge
 		wire.Slice(c, (*[]interval)(&m.numbers[i]), math.MaxInt32, func(c *wire.Codec, element *interval) {
 			wire.Int64(c, &element.start)
 			wire.Int64(c, &element.end)

@@ -36,10 +36,11 @@ const (
 	BundleLevel = -1
 
 	MaxEntryLength = 1<<16 - 1
-	// MaxSize keeps the file of leaf hashes below the 16 TiB limit of ext4.
-	MaxSize = 1 << 38
+	// MaxSize keeps a request's sequence number, which is a log size and 20 more bits, within 64 bits.
+	MaxSize = 1 << 43
 
-	levelCount = 5
+	// The top level has a hash from 2^40 entries on, and never a full tile.
+	levelCount = 6
 )
 
 // A Store is an open log.

@@ -60,7 +60,7 @@ func (l *Log) SkipEntries(size int64) {
 	padded := &paddedLog{head: testutil.Must(l.Store.ReadEntries(0, oldSize, math.MaxInt)), paddingHashes: map[int]tlog.Hash{}}
 	tree := tlog.Tree{N: size, Hash: testutil.Must(tlog.TreeHash(size, padded))}
 	testutil.Must(0, l.Store.Install(tree, testutil.Must(logstore.BuildEdge(size, padded.readTile))))
-	for level := 4; level >= 0; level-- {
+	for level := 5; level >= 0; level-- {
 		shift := logstore.TileHeight * (level + 1)
 		if tile := (tlog.Tile{H: logstore.TileHeight, L: level, N: (oldSize - 1) >> shift, W: logstore.TileWidth}); (tile.N+1)<<shift < size {
 			testutil.Must(0, l.Store.Fill(tile, testutil.Must(padded.readTile(tile))))

@@ -24,7 +24,7 @@ const (
 )
 
 // maxTreeSize is the documented limit of the log.
-const maxTreeSize = 1 << 38
+const maxTreeSize = 1 << 43
 
 type publicKey [ed25519.PublicKeySize]byte
 
