@@ -43,5 +43,6 @@ connections and dials that began during the cut stay dead for up to 5 s after it
 
 ## Limits
 
+- The index in a row [made heartbeats wait for a listing](bugs/endpoints/heartbeats-wait-for-the-listing.md), and a hash has replaced it.
 - Keys are not stored across restarts. [heartbeat-paths.md](heartbeat-paths.md) adds relays and datagrams.
 - A liar that withholds a process's opening until that has died gives it a fresh timeout. The request's validity bounds that.

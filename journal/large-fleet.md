@@ -91,7 +91,7 @@ The rates are a fifth too, and no window applies. The lag was at most 3 ms, and 
 | `cold-restart` | 200,000 in 31.3 s; **2,202 of 8,000 services then lacked an endpoint of a live host** | | 4.3 GB, 266 sockets |
 | `region-loss`, directly after it | p99 9,597, stall 6,455; out of DNS after 22.9 s; **12,353 answers and 501 services were wrong, and 537 live hosts opened another incarnation** | 24,043 of 214,426 | 5.1 GB, 368 sockets |
 
-**The last two are not diagnosed.** Each wrong answer that was printed omits a live host's endpoint, and the new incarnations suggest that live hosts were marked down after the restart. A simulated host
+**The last two were [diagnosed later](bugs/endpoints/heartbeats-wait-for-the-listing.md).** Each wrong answer that was printed omits a live host's endpoint, and the new incarnations suggest that live hosts were marked down after the restart. A simulated host
 without a resolver stays marked until its next request, where an agent would return by itself. A replica's memory also grew fourfold in the restart, and the loss of a region was not run
 on a fleet without it. Cold restarts of up to 3,333 hosts had passed the same check.
 

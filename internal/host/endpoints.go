@@ -93,7 +93,12 @@ func (c endpointCluster) GetStateVersion() uint16 {
 
 func (c endpointCluster) GetHostKey() ed25519.PrivateKey { return c.Submitter.GetHostKey() }
 
-func (c endpointCluster) GetMembership() *schema.Membership { return c.Trust.GetChain().Latest() }
+func (c endpointCluster) GetMembership() *schema.Membership {
+	if chain := c.Trust.GetChain(); chain != nil {
+		return chain.Latest()
+	}
+	return nil
+}
 
 func (c endpointCluster) ReadPage(scope *sched.Scope, call *protocol.GetRegistrations, done func(reconcile.Page, error)) {
 	peers.Call(c.Peers, scope, peers.Options{Route: peers.ViaRelays}, call, func(reply *protocol.RegistrationsReply) (reconcile.Page, error) {

@@ -433,7 +433,7 @@ func TestIncarnationsFollowTheHostKey(t *testing.T) {
 	agent.requireRegistrations()
 	agent.host = "h1-next"
 	agent.requireRegistrations("a=10.0.0.1:1")
-	requireEqual(t, "changes", fmt.Sprint(h.getView().ListIncarnationChanges(before)), fmt.Sprint([]IncarnationChange{{0, agent.id, h.deriveKey("h1-next")}}))
+	requireEqual(t, "changes", fmt.Sprint(h.getView().ListIncarnationChanges(before)), fmt.Sprint([]IncarnationChange{{0, agent.id, h.deriveKey("h1-next"), agent.name, 0}}))
 	h.accept(agent.signRelease("a"))
 	before = h.getView()
 	agent.kill()

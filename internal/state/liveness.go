@@ -86,9 +86,11 @@ func listIncarnationsToMark(records recordSource, quorum int, age time.Duration,
 // An IncarnationChange is what a member needs to know about an index in order to check its heartbeats.
 type IncarnationChange struct {
 	Index uint32
-	// ID and HostKey are zero unless a live incarnation has the index.
+	// The other fields are zero unless a live incarnation has the index.
 	ID      schema.IncarnationID
 	HostKey schema.PublicKey
+	Process string
+	Nonce   uint64
 }
 
 // ListIncarnationChanges returns the indexes whose records differ from those of previous, which may be nil.
@@ -107,7 +109,7 @@ func (v *View) ListIncarnationChanges(previous *View) (changes []IncarnationChan
 		record := decodeRecord[registry.Incarnation](value)
 		change := IncarnationChange{Index: record.Index}
 		if record.Status == registry.Live {
-			change.ID, change.HostKey = record.ID, record.HostKey
+			change = IncarnationChange{record.Index, record.ID, record.HostKey, record.Process, record.Nonce}
 		}
 		changes = append(changes, change)
 	}

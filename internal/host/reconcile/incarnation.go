@@ -40,7 +40,7 @@ const (
 	stateWithdrawing
 	// stateOpening awaits the commit of an OpenIncarnation.
 	stateOpening
-	// stateLive sends heartbeats and requests.
+	// stateLive sends requests.
 	stateLive
 )
 
@@ -105,6 +105,9 @@ func (r *Reconciler) awaitStep() (call *sched.Scope, checkResult func(error) boo
 }
 
 func (r *Reconciler) handleSessionFailure(err error, startedAt time.Duration) {
+	if r.state == stateOpening && submit.FindRejection(err) != nil { // Nobody will maintain the endpoints of the predecessor.
+		r.stopHeartbeats()
+	}
 	scope := r.enterState(stateReading)
 	r.failureCount, r.rejection = r.failureCount+1, nil
 	scope.After(r.computeRetryDelay(r.failureCount, startedAt), func() { r.readIncarnation(r.Cluster.GetHead) })
@@ -196,6 +199,7 @@ func (r *Reconciler) handleListing(found *listing) {
 func (r *Reconciler) openIncarnation(predecessor schema.IncarnationID) {
 	r.enterState(stateOpening)
 	r.hasSentOpen = true
+	r.startHeartbeats()
 	var operation schema.Operation = &schema.OpenIncarnation{Process: r.process, Nonce: r.nonce, Predecessor: predecessor, Rank: r.rank}
 	call, checkResult := r.awaitStep()
 	r.Cluster.Execute(call, openValidity, func(*schema.Head) (first schema.Operation) {
@@ -205,6 +209,7 @@ func (r *Reconciler) openIncarnation(predecessor schema.IncarnationID) {
 		if !checkResult(err) {
 			return
 		}
+		r.heartbeats.isSuccessor = false
 		if r.minLogSize = max(r.minLogSize, receipt.Index+1); r.rank == 0 {
 			r.rank = schema.IncarnationID(receipt.Index)
 		}

@@ -314,9 +314,10 @@ func (m *model) ForwardHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, r
 		reply, now := &protocol.HeartbeatReply{Acks: make([]protocol.HeartbeatAck, len(call.Rows))}, heartbeat.Clock(0).Add(m.Now())
 		for position, row := range call.Rows {
 			key := heartbeatKeys[row.Member]
-			for _, current := range m.incarnations {
-				if current.Status == registry.Live && key.VerifyRow(current.ID, &row.Row) {
-					reply.Acks[position] = key.CreateAck(current.ID, &row.Row, now)
+			for label, current := range m.incarnations {
+				selector := heartbeat.Process{Label: label, Nonce: current.Nonce}.ComputeSelector(schema.PublicKeyOf(hostKey))
+				if current.Status == registry.Live && heartbeat.GetSelector(&row.Row) == selector && key.VerifyRow(&row.Row) {
+					reply.Acks[position] = key.CreateAck(&row.Row, now)
 					if _, isCurrent := heartbeat.GetAge(&row.Row, now); isCurrent && position == 0 {
 						m.deliveries = append(m.deliveries, m.Now())
 					}

@@ -110,7 +110,11 @@ func New(config Config) *Reconciler {
 	if config.Process == "" {
 		r.process = r.drawProcessLabel()
 	} else {
-		config.After(0, r.leaveIdleState)
+		r.heartbeats.isSuccessor = true
+		config.After(0, func() {
+			r.startHeartbeats()
+			r.leaveIdleState()
+		})
 	}
 	return r
 }

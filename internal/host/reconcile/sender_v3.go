@@ -56,6 +56,7 @@ func (r *Reconciler) GetVersion3Sender() (_ schema.SenderID, isSending bool) {
 }
 
 func (r *Reconciler) startVersion3(stateVersion uint16) {
+	r.stopHeartbeats()
 	v := &r.version3
 	if stateVersion != v.stateVersion {
 		if v.sender = 0; r.Process == "" && stateVersion >= senderVersion {

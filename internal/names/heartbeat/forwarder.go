@@ -17,7 +17,7 @@ const (
 	batchDelay, ackTimeout = 100 * time.Millisecond, 700 * time.Millisecond
 	// maxRowsPerMember rows of a call are delivered: those under the member's previous and current key.
 	maxRowsPerMember = 2
-	// maxCallsPerBatch lets one Forwarder serve 160,000 processes.
+	// maxCallsPerBatch lets one Forwarder serve 108,000 processes.
 	maxCallsPerBatch = protocol.MaxColumnLength / maxRowsPerMember
 	// MaxRowRate bounds the rows that a Forwarder sends one member in a second.
 	MaxRowRate = protocol.MaxColumnLength * int(time.Second/batchDelay)

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -30,11 +29,11 @@ const (
 	maxClockError = 100 * time.Millisecond
 )
 
-// A row is an index, a Clock and a tag, and an acknowledgement is a Clock and a tag. A tag can only be guessed
+// A row is a Selector, a Clock and a tag, and an acknowledgement is a Clock and a tag. A tag can only be guessed
 // online, and a success delays one mark or hides one lost row.
 const (
-	indexLength, clockLength, macLength = 4, 6, 6
-	rowTagOffset                        = indexLength + clockLength
+	selectorLength, clockLength, macLength = 12, 6, 6
+	rowTagOffset                           = selectorLength + clockLength
 )
 
 // The first byte after the key in the input of a MAC.
@@ -68,48 +67,48 @@ func (c Clock) store(output []byte) {
 func loadClock(input []byte) Clock { return Clock(binary.BigEndian.Uint64(input) >> unusedClockBits) }
 
 // computeMAC hashes the key and a message of fixed length. The digest is truncated, so it admits no extension.
-func (k *Key) computeMAC(domain byte, id schema.IncarnationID, row *protocol.HeartbeatRow, ackClock []byte) [macLength]byte {
-	var buffer [len(k) + 1 + 8 + rowTagOffset + clockLength]byte
-	input := binary.BigEndian.AppendUint64(append(append(buffer[:0], k[:]...), domain), uint64(id))
+func (k *Key) computeMAC(domain byte, row *protocol.HeartbeatRow, ackClock []byte) [macLength]byte {
+	var buffer [len(k) + 1 + rowTagOffset + clockLength]byte
+	input := append(append(buffer[:0], k[:]...), domain)
 	digest := sha256.Sum256(append(append(input, row[:rowTagOffset]...), ackClock...))
 	return [macLength]byte(digest[:])
 }
 
-// CreateRow returns the row of the incarnation with id and index.
-func (k *Key) CreateRow(id schema.IncarnationID, index uint32, date Clock) (row protocol.HeartbeatRow) {
-	binary.BigEndian.PutUint32(row[:], index)
-	date.store(row[indexLength:])
-	tag := k.computeMAC(rowDomain, id, &row, nil)
+// CreateRow returns the row of the process with selector.
+func (k *Key) CreateRow(selector Selector, date Clock) (row protocol.HeartbeatRow) {
+	copy(row[:], selector[:])
+	date.store(row[selectorLength:])
+	tag := k.computeMAC(rowDomain, &row, nil)
 	copy(row[rowTagOffset:], tag[:])
 	return row
 }
 
-// GetIndex returns the index that row claims.
-func GetIndex(row *protocol.HeartbeatRow) uint32 { return binary.BigEndian.Uint32(row[:]) }
+// GetSelector returns the Selector that row claims.
+func GetSelector(row *protocol.HeartbeatRow) Selector { return Selector(row[:]) }
 
 // GetAge returns the time since the date of row, and false if the row is stale or its author did not know the clock.
 func GetAge(row *protocol.HeartbeatRow, now Clock) (age time.Duration, isCurrent bool) {
-	return now.computeAge(loadClock(row[indexLength:]))
+	return now.computeAge(loadClock(row[selectorLength:]))
 }
 
-// VerifyRow reports whether the incarnation id has created row under k.
-func (k *Key) VerifyRow(id schema.IncarnationID, row *protocol.HeartbeatRow) bool {
-	expected := k.computeMAC(rowDomain, id, row, nil)
+// VerifyRow reports whether row was created under k.
+func (k *Key) VerifyRow(row *protocol.HeartbeatRow) bool {
+	expected := k.computeMAC(rowDomain, row, nil)
 	return subtle.ConstantTimeCompare(row[rowTagOffset:], expected[:]) == 1
 }
 
 // CreateAck returns the answer to a row that VerifyRow has accepted. It promises that the member has counted
 // the row, if GetAge accepts it at now.
-func (k *Key) CreateAck(id schema.IncarnationID, row *protocol.HeartbeatRow, now Clock) (ack protocol.HeartbeatAck) {
+func (k *Key) CreateAck(row *protocol.HeartbeatRow, now Clock) (ack protocol.HeartbeatAck) {
 	now.store(ack[:])
-	tag := k.computeMAC(ackDomain, id, row, ack[:clockLength])
+	tag := k.computeMAC(ackDomain, row, ack[:clockLength])
 	copy(ack[clockLength:], tag[:])
 	return ack
 }
 
 // verifyAck returns the member's clock in ack, and whether ack answers row.
-func (k *Key) verifyAck(id schema.IncarnationID, row *protocol.HeartbeatRow, ack *protocol.HeartbeatAck) (Clock, bool) {
+func (k *Key) verifyAck(row *protocol.HeartbeatRow, ack *protocol.HeartbeatAck) (Clock, bool) {
 	clock := loadClock(ack[:])
-	expected := k.CreateAck(id, row, clock)
+	expected := k.CreateAck(row, clock)
 	return clock, subtle.ConstantTimeCompare(ack[:], expected[:]) == 1
 }

@@ -43,6 +43,7 @@ const (
 // A Cluster carries the rounds of a Sender. No method calls its callback before it has returned.
 type Cluster interface {
 	GetHostKey() ed25519.PrivateKey
+	// GetMembership returns nil until the host has an epoch chain.
 	GetMembership() *schema.Membership
 	// HasRelays reports whether ForwardHeartbeat uses a relay.
 	HasRelays() bool
@@ -55,13 +56,15 @@ type Cluster interface {
 	SendDatagram(scope *sched.Scope, address string, payload []byte, receive func(answer []byte))
 }
 
-// A Sender keeps one incarnation from being marked down. It runs on the loop of Scheduler.
+// A Sender keeps one process from being marked down. It runs on the loop of Scheduler.
 type Sender struct {
 	Scheduler sched.Scheduler
 	Cluster   Cluster
 	Signer    *Signer
-	ID        schema.IncarnationID
-	Index     uint32
+	// GetProcess returns the author of the next round.
+	GetProcess func() Process
+	// FallbackOffset is random, and spreads the hosts over the candidates of the third path.
+	FallbackOffset uint32
 
 	scope        *sched.Scope
 	failureCount int
@@ -102,11 +105,15 @@ type delivery struct {
 }
 
 func (s *Sender) startRound() {
-	now := s.Scheduler.Now()
+	now, membership := s.Scheduler.Now(), s.Cluster.GetMembership()
+	if membership == nil {
+		s.scope.After(retryDelay, s.startRound)
+		return
+	}
 	if now > s.rankExpiry {
 		s.rank = 0
 	}
-	d := &delivery{Sender: s, Round: s.Signer.CreateRound(now, s.Cluster.GetHostKey(), s.Cluster.GetMembership(), s.ID, s.Index), scope: s.scope.NewChild(), pendingCount: 2}
+	d := &delivery{Sender: s, Round: s.Signer.CreateRound(now, s.Cluster.GetHostKey(), membership, s.GetProcess()), scope: s.scope.NewChild(), pendingCount: 2}
 	d.scope.OnCancel(d.finishRound)
 	d.scope.After(ForwarderTimeout, d.handleForwarderTimeout)
 	if member := s.chooseFallback(now, d.membership); member != nil {
@@ -137,13 +144,13 @@ func (d *delivery) handleForwarderTimeout() {
 	}
 }
 
-// chooseFallback returns the member of the third path, or nil. The index spreads the hosts over the candidates.
+// chooseFallback returns the member of the third path, or nil.
 func (s *Sender) chooseFallback(now time.Duration, membership *schema.Membership) *schema.Member {
 	candidates := s.unreached
 	if now < s.fallbackAt || !s.Cluster.HasRelays() || len(candidates) == 0 {
 		return nil
 	}
-	first := int(s.Index) % len(candidates)
+	first := int(s.FallbackOffset % uint32(len(candidates)))
 	// failed is in the order of the last failures, and lacks the members that have not failed.
 	return membership.ByID(slices.MinFunc(slices.Concat(candidates[first:], candidates[:first]), func(a, b schema.MemberID) int {
 		return slices.Index(s.failed, a) - slices.Index(s.failed, b)
@@ -222,7 +229,7 @@ func (d *delivery) finishRound() {
 	d.updateFallback()
 	if result.IsDelivered {
 		d.failureCount = 0
-	} else if d.failureCount++; d.failureCount <= MaxPromptRetries {
+	} else if d.failureCount++; d.failureCount <= MaxPromptRetries && !d.hasReachedAll() { // Otherwise the members lack the incarnation so far.
 		nextAt = d.createdAt + retryDelay
 		if len(d.unreached) > 0 && d.Cluster.HasRelays() { // A relay that fails at once must not use up the retries before the third path.
 			nextAt = d.createdAt + MaxAckDelay

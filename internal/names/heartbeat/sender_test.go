@@ -15,7 +15,7 @@ import (
 	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-const testID, testLatency = 7, 70 * time.Millisecond
+const testLatency = 70 * time.Millisecond
 
 // A fakeCluster has seven members, with the IDs 1 to 7, and relays.
 type fakeCluster struct {
@@ -45,7 +45,7 @@ type fakeCluster struct {
 
 var allMembers = []schema.MemberID{1, 2, 3, 4, 5, 6, 7}
 
-func startSender(index uint32) *fakeCluster {
+func startSender(fallbackOffset uint32) *fakeCluster {
 	c := &fakeCluster{Virtual: new(sched.Virtual), hostKey: verifytest.DeriveKey("host"), keys: map[schema.MemberID]*Key{}, heardAt: map[schema.MemberID]time.Duration{}}
 	for _, id := range allMembers {
 		publicKey := schema.PublicKeyOf(verifytest.DeriveKey(fmt.Sprint(id)))
@@ -53,7 +53,7 @@ func startSender(index uint32) *fakeCluster {
 		c.keys[id], c.membership.Members = &key, append(c.membership.Members, schema.Member{ID: id, SigningKey: publicKey, Address: fmt.Sprint(id)})
 	}
 	c.relayDelay, c.selectRelayed = batchDelay+ackTimeout+testLatency, func() []schema.MemberID { return allMembers }
-	sender := &Sender{Scheduler: c, Cluster: c, Signer: NewSigner(schema.Hash{}, rand.NewChaCha8([32]byte{})), ID: testID, Index: index}
+	sender := &Sender{Scheduler: c, Cluster: c, Signer: NewSigner(schema.Hash{}, rand.NewChaCha8([32]byte{})), GetProcess: func() Process { return Process{} }, FallbackOffset: fallbackOffset}
 	sender.Start(sched.NewScope(c), time.Second)
 	c.RunFor(time.Minute)
 	return c
@@ -68,17 +68,17 @@ func (c *fakeCluster) GetMembership() *schema.Membership { return &c.membership 
 func (*fakeCluster) HasRelays() bool                     { return true }
 
 func (c *fakeCluster) recordRow(member schema.MemberID, row *protocol.HeartbeatRow) protocol.HeartbeatAck {
-	if c.isMarked || slices.Contains(c.stopped, member) || !c.keys[member].VerifyRow(testID, row) {
+	if c.isMarked || slices.Contains(c.stopped, member) || !c.keys[member].VerifyRow(row) {
 		return protocol.HeartbeatAck{}
 	}
 	clock := c.clockOrigin.Add(c.Now())
 	if c.hasWrongClocks && slices.Contains(c.liars, member) {
-		clock = loadClock(row[indexLength:]).Add(Timeout)
+		clock = loadClock(row[selectorLength:]).Add(Timeout)
 	}
 	if age, isCurrent := GetAge(row, clock); isCurrent {
 		c.heardAt[member] = c.Now() - age
 	}
-	return c.keys[member].CreateAck(testID, row, clock)
+	return c.keys[member].CreateAck(row, clock)
 }
 
 // forward calls done with the acknowledgements of members, or at the end of scope if members is nil.

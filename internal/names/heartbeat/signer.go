@@ -43,7 +43,6 @@ type Round struct {
 	// Call goes to a Forwarder.
 	Call *protocol.Heartbeat
 
-	id        schema.IncarnationID
 	createdAt time.Duration
 	// maxAckDelay is MaxAckDelay, unless the Sender of a starved host has raised it.
 	maxAckDelay time.Duration
@@ -57,14 +56,14 @@ type rowSource struct {
 	memberPosition int
 }
 
-// CreateRound returns the rows of the incarnation with id and index for membership.
-func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, membership *schema.Membership, id schema.IncarnationID, index uint32) *Round {
+// CreateRound returns the rows of process for membership.
+func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, membership *schema.Membership, process Process) *Round {
 	if !hostKey.Equal(s.hostKey) {
 		s.hostKey, s.deriver, s.members = hostKey, NewKeyDeriver(s.genesis, hostKey), map[schema.MemberID]*memberState{}
 	}
 	maps.DeleteFunc(s.members, func(id schema.MemberID, _ *memberState) bool { return membership.ByID(id) == nil })
-	count := len(membership.Members)
-	round := &Round{&protocol.Heartbeat{Rows: make([]protocol.AddressedRow, 0, count)}, id, now, MaxAckDelay, membership, make([]rowSource, 0, count)}
+	count, selector := len(membership.Members), process.ComputeSelector(schema.PublicKeyOf(hostKey))
+	round := &Round{&protocol.Heartbeat{Rows: make([]protocol.AddressedRow, 0, count)}, now, MaxAckDelay, membership, make([]rowSource, 0, count)}
 	for position := range membership.Members {
 		member := &membership.Members[position]
 		state := s.updateMember(member)
@@ -73,7 +72,7 @@ func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, memb
 			date = DrawClock(s.random)
 		}
 		addRow := func(key *Key) {
-			round.Call.Rows = append(round.Call.Rows, protocol.AddressedRow{Member: member.ID, Row: key.CreateRow(id, index, date)})
+			round.Call.Rows = append(round.Call.Rows, protocol.AddressedRow{Member: member.ID, Row: key.CreateRow(selector, date)})
 			round.rows = append(round.rows, rowSource{key, position})
 		}
 		if state.ackedKey != nil && state.ackedKey != state.key {
@@ -139,7 +138,7 @@ func (s *Signer) CheckAcks(round *Round, now time.Duration, firstRow int, acks [
 	}
 	for offset := range acks {
 		row, source := &round.Call.Rows[firstRow+offset], &round.rows[firstRow+offset]
-		clock, isValid := source.key.verifyAck(round.id, &row.Row, &acks[offset])
+		clock, isValid := source.key.verifyAck(&row.Row, &acks[offset])
 		state := s.members[row.Member]
 		if !isValid || state == nil {
 			continue

@@ -40,7 +40,7 @@ func (m *RegistrationsReply) Wire(c *wire.Codec) {
 const MaxHeartbeatRows = 2 * schema.MaxMembers
 
 // A HeartbeatRow shows one member that an incarnation is alive. Package heartbeat defines it, and its HeartbeatAck.
-type HeartbeatRow [16]byte
+type HeartbeatRow [24]byte
 
 // Wire implements wire.Message.
 func (r *HeartbeatRow) Wire(c *wire.Codec) { c.Fixed(r[:]) }
@@ -72,7 +72,7 @@ type Heartbeat struct {
 func (m *Heartbeat) Wire(c *wire.Codec) { wire.List(c, &m.Rows, MaxHeartbeatRows) }
 
 // MaxColumnLength rows fit in MaxCallLength.
-const MaxColumnLength = 8000
+const MaxColumnLength = 5400
 
 // HeartbeatColumn carries the rows of many processes to the member that can verify them. It needs an enrolled key.
 type HeartbeatColumn struct {

@@ -68,9 +68,8 @@ type Detector struct {
 
 // Start returns a running Detector.
 func Start(config Config) *Detector {
-	d := &Detector{config: config, polling: newPolling(), peerLimits: PeerLimits{}}
-	d.tracker.hosts, d.transfer.reportedAt = map[schema.PublicKey]*trackedHost{}, map[schema.MemberID]time.Duration{}
-	d.connectedAt = map[schema.MemberID]time.Duration{}
+	d := &Detector{config: config, tracker: newTracker(), polling: newPolling(), peerLimits: PeerLimits{}}
+	d.connectedAt, d.transfer.reportedAt = map[schema.MemberID]time.Duration{}, map[schema.MemberID]time.Duration{}
 	d.forwarder = heartbeat.NewForwarder(config.Scheduler, d.sendColumn)
 	sched.Every(config.Scheduler, tickInterval, d.runTick)
 	return d

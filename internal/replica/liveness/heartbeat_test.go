@@ -18,6 +18,8 @@ import (
 
 const testID schema.IncarnationID = 7
 
+var testProcess = heartbeat.Process{Label: "agent", Nonce: 1}
+
 // A fixture is the only member of a cluster, whose ticks do not run, and a process with testID and the index 0.
 type fixture struct {
 	*Detector
@@ -25,6 +27,7 @@ type fixture struct {
 	signingKey ed25519.PrivateKey
 	hostKey    ed25519.PrivateKey
 	signer     *heartbeat.Signer
+	process    heartbeat.Process
 	// known is the membership that the process knows.
 	known *schema.Membership
 }
@@ -35,16 +38,20 @@ func makeMembership(signingKey ed25519.PrivateKey) *schema.Membership {
 
 func newFixture() *fixture {
 	random := rand.NewChaCha8([32]byte{})
-	f := &fixture{clock: new(sched.Virtual), hostKey: verifytest.DeriveKey("host"), signer: heartbeat.NewSigner(schema.Hash{}, random)}
-	f.Detector = &Detector{polling: newPolling(), config: Config{
+	f := &fixture{process: testProcess, clock: new(sched.Virtual), hostKey: verifytest.DeriveKey("host"), signer: heartbeat.NewSigner(schema.Hash{}, random)}
+	f.Detector = &Detector{tracker: newTracker(), polling: newPolling(), config: Config{
 		Scheduler: f.clock, Random: random, GetView: func() *state.View { return new(state.View) },
 		GetSigningKey: func() ed25519.PrivateKey { return f.signingKey }, Send: func(schema.MemberID, []byte) {},
 	}}
-	f.tracker.hosts, f.connectedAt = map[schema.PublicKey]*trackedHost{}, map[schema.MemberID]time.Duration{}
+	f.connectedAt = map[schema.MemberID]time.Duration{}
 	f.rotate("first")
 	f.known, f.trackedSize = f.membership, 100
-	f.apply(state.IncarnationChange{ID: testID, HostKey: schema.PublicKeyOf(f.hostKey)})
+	f.apply(makeChange(0, testID, f.hostKey, testProcess))
 	return f
+}
+
+func makeChange(index uint32, id schema.IncarnationID, hostKey ed25519.PrivateKey, process heartbeat.Process) state.IncarnationChange {
+	return state.IncarnationChange{Index: index, ID: id, HostKey: schema.PublicKeyOf(hostKey), Process: process.Label, Nonce: process.Nonce}
 }
 
 // rotate changes the member's key, and derives no host's key yet.
@@ -61,7 +68,7 @@ func (f *fixture) apply(changes ...state.IncarnationChange) {
 }
 
 func (f *fixture) createRound() *heartbeat.Round {
-	return f.signer.CreateRound(f.clock.Now(), f.hostKey, f.known, testID, 0)
+	return f.signer.CreateRound(f.clock.Now(), f.hostKey, f.known, f.process)
 }
 
 func (f *fixture) deliver(round *heartbeat.Round) *protocol.HeartbeatReply {
@@ -146,15 +153,39 @@ func TestWithheldRowCountsFromItsCreation(t *testing.T) {
 	}
 }
 
-func TestRowCountsOnlyForItsIncarnation(t *testing.T) {
+func TestRowCountsOnlyForItsProcess(t *testing.T) {
 	f := newFixture()
 	f.sendHeartbeat()
-	f.apply(state.IncarnationChange{ID: testID + 1, HostKey: schema.PublicKeyOf(f.hostKey)})
+	f.apply(makeChange(0, testID+1, f.hostKey, heartbeat.Process{Label: testProcess.Label, Nonce: 2}))
 	f.requireHeard(t, "a row of the predecessor", false)
 	f.apply(state.IncarnationChange{})
 	f.requireHeard(t, "a row for a free index", false)
-	if len(f.tracker.hosts) > 0 {
-		t.Error("the tracker keeps a host without an incarnation")
+	if len(f.tracker.hosts)+len(f.tracker.indexes) > 0 {
+		t.Error("the tracker keeps a host or a selector without an incarnation")
+	}
+}
+
+func TestRowCountsAfterItsProcessHasMovedToALowerIndex(t *testing.T) {
+	f := newFixture()
+	f.sendHeartbeat()
+	f.apply(state.IncarnationChange{}, makeChange(1, testID+1, f.hostKey, testProcess))
+	f.apply(makeChange(0, testID+2, f.hostKey, testProcess), makeChange(1, testID+3, f.hostKey, heartbeat.Process{Label: "other"}))
+	f.requireHeard(t, "a row of the moved process", true)
+}
+
+func TestSuccessorsRowsCountForMaxSuccession(t *testing.T) {
+	f := newFixture()
+	f.sendHeartbeat()
+	f.process = heartbeat.Process{Label: "other", IsSuccessor: true}
+	f.requireHeard(t, "a successor with another label", false)
+	for range 2 {
+		f.process = heartbeat.Process{Label: testProcess.Label, Nonce: 2, IsSuccessor: true}
+		for range MaxSuccession / heartbeat.Interval {
+			f.requireHeard(t, "a successor", true)
+		}
+		f.requireHeard(t, "a successor after MaxSuccession", false)
+		f.process = testProcess
+		f.requireHeard(t, "the process itself", true)
 	}
 }
 
@@ -185,8 +216,8 @@ func TestForgedRowNeverCountsAfterARotationInALargeFleet(t *testing.T) {
 	var changes []state.IncarnationChange
 	var forged heartbeat.Column
 	for index := range uint32(maxKeysPerJob*maxConcurrentJobs + 100) {
-		changes = append(changes, state.IncarnationChange{Index: index + 1, ID: testID, HostKey: schema.PublicKeyOf(verifytest.DeriveKey(fmt.Sprint(index)))})
-		forged.Rows = append(forged.Rows, new(heartbeat.Key).CreateRow(testID, index+1, f.clockOrigin.Add(time.Minute)))
+		changes = append(changes, makeChange(index+1, testID, verifytest.DeriveKey(fmt.Sprint(index)), testProcess))
+		forged.Rows = append(forged.Rows, new(heartbeat.Key).CreateRow(testProcess.ComputeSelector(changes[index].HostKey), f.clockOrigin.Add(time.Minute)))
 	}
 	f.apply(changes...)
 	f.clock.RunFor(time.Minute - f.clock.Now())
@@ -208,7 +239,7 @@ func TestHeartbeatsFollowTheRotationOfTheHostKey(t *testing.T) {
 	f.sendHeartbeat()
 	f.requireHeard(t, "the first key", true)
 	deadline, nextKey := f.tracker.slots[0].getDeadline(), verifytest.DeriveKey("next")
-	f.apply(state.IncarnationChange{ID: testID, HostKey: schema.PublicKeyOf(nextKey)})
+	f.apply(makeChange(0, testID, nextKey, testProcess))
 	f.requireHeard(t, "the retired key", false)
 	if actual := f.tracker.slots[0].getDeadline(); actual != deadline {
 		t.Errorf("deadline is %v, expected %v", actual, deadline)

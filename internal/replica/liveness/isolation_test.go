@@ -14,7 +14,7 @@ import (
 // three must hear enough hosts, or the members abstain.
 func TestMemberThatHearsAThirdOfTwoRegionsOutOfThreeIsNotIsolated(t *testing.T) {
 	for heardCount, isExpected := range map[int]bool{20: false, 17: true} {
-		tracker := tracker{hosts: map[schema.PublicKey]*trackedHost{}}
+		tracker := newTracker()
 		for index := range 90 {
 			tracker.applyChange(0, state.IncarnationChange{Index: uint32(index), ID: testID, HostKey: schema.PublicKey{byte(index)}}, new(heartbeat.Key))
 		}

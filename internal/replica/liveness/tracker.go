@@ -18,6 +18,8 @@ const (
 	maxPartialIsolation = 2 * time.Minute
 	// reconnectDelay is the time from a member's first tick with a quorum until the hosts can reach it.
 	reconnectDelay = 3 * time.Second
+	// MaxSuccession is how long the rows of successors keep an incarnation that none of them adopts.
+	MaxSuccession = 2 * time.Minute
 	// previousKeyLifetime is how long after its rotation a member accepts rows under its previous key.
 	previousKeyLifetime = 2 * time.Minute
 )
@@ -40,6 +42,10 @@ type trackedHost struct {
 type slot struct {
 	id   schema.IncarnationID
 	host *trackedHost
+	// selectors are those of its process, and of a successor.
+	selectors [2]heartbeat.Selector
+	// successionEnd is 0, unless a successor has been heard since the process itself. From then on no successor counts.
+	successionEnd time.Duration
 	// heardAt is the latest date of a row that this member has acknowledged.
 	heardAt time.Duration
 	// No silence before observedSince counts. While isUncertain is set, that is only a bound for what this
@@ -65,7 +71,9 @@ func (s *slot) isUncertainAt(now time.Duration) bool {
 // A tracker holds what one member has heard from the incarnations.
 type tracker struct {
 	// slots is indexed by the index of an incarnation.
-	slots    []slot
+	slots []slot
+	// indexes has the index of each selector of a live incarnation.
+	indexes  map[heartbeat.Selector]uint32
 	hosts    map[schema.PublicKey]*trackedHost
 	activity activityCounts
 	// outdatedHosts are those whose key has yet to be derived again.
@@ -77,6 +85,10 @@ type tracker struct {
 	// Since fewHeardSince, some hosts were heard, but too few.
 	fewHeardSince time.Duration
 	rowCount      uint64
+}
+
+func newTracker() tracker {
+	return tracker{indexes: map[heartbeat.Selector]uint32{}, hosts: map[schema.PublicKey]*trackedHost{}}
 }
 
 // findSlot returns nil unless a live incarnation has the untrusted index.
@@ -94,10 +106,20 @@ func (t *tracker) applyChange(now time.Duration, change state.IncarnationChange,
 	}
 	s := &t.slots[change.Index]
 	previousHost := s.host
+	for _, selector := range s.selectors {
+		if t.indexes[selector] == change.Index { // An earlier change may have moved it to another index.
+			delete(t.indexes, selector)
+		}
+	}
 	if s.id != change.ID {
 		*s = slot{id: change.ID}
 	}
 	if change.ID != 0 {
+		for position := range s.selectors {
+			process := heartbeat.Process{Label: change.Process, Nonce: change.Nonce, IsSuccessor: position > 0}
+			s.selectors[position] = process.ComputeSelector(change.HostKey)
+			t.indexes[s.selectors[position]] = change.Index
+		}
 		if s.host == nil {
 			t.startObservation(s, now)
 		}
@@ -130,22 +152,33 @@ func (t *tracker) addHost(publicKey schema.PublicKey, key *heartbeat.Key) *track
 // recordRow counts a valid and current row from its date, since it may have been withheld. It returns the
 // acknowledgement of any valid row, or zero. Clock is this member's at now.
 func (t *tracker) recordRow(now time.Duration, clock heartbeat.Clock, row *protocol.HeartbeatRow) protocol.HeartbeatAck {
-	s := t.findSlot(heartbeat.GetIndex(row))
-	if s == nil {
+	selector := heartbeat.GetSelector(row)
+	index, found := t.indexes[selector]
+	if !found {
+		return protocol.HeartbeatAck{}
+	}
+	s := &t.slots[index]
+	isSuccessor := selector != s.selectors[0]
+	if isSuccessor && s.successionEnd != 0 && now >= s.successionEnd {
 		return protocol.HeartbeatAck{}
 	}
 	key := s.host.key
-	if key != nil && key.VerifyRow(s.id, row) {
+	if key != nil && key.VerifyRow(row) {
 		s.host.isKeyConfirmed = true
-	} else if key = s.host.previousKey; key == nil || now >= t.previousKeysEnd || !key.VerifyRow(s.id, row) {
+	} else if key = s.host.previousKey; key == nil || now >= t.previousKeysEnd || !key.VerifyRow(row) {
 		return protocol.HeartbeatAck{}
 	}
 	if age, isCurrent := heartbeat.GetAge(row, clock); isCurrent {
+		if !isSuccessor {
+			s.successionEnd = 0
+		} else if s.successionEnd == 0 {
+			s.successionEnd = now + MaxSuccession
+		}
 		s.heardAt = max(s.heardAt, now-age)
 		t.activity.recordHost(s.host, now-age)
 		t.rowCount++
 	}
-	return key.CreateAck(s.id, row, clock)
+	return key.CreateAck(row, clock)
 }
 
 // restartObservation gives every incarnation reconnectDelay and the whole timeout from now.
@@ -159,7 +192,7 @@ func (t *tracker) restartObservation(now time.Duration) {
 }
 
 func (t *tracker) startObservation(s *slot, now time.Duration) {
-	s.observedSince, s.uncertainAt = max(now, t.observingSince), now
+	s.observedSince, s.uncertainAt, s.successionEnd = max(now, t.observingSince), now, 0
 	s.isUncertain = t.observingSince > 0 && now < t.observingSince+heartbeat.Timeout
 }
 

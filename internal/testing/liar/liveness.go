@@ -76,7 +76,7 @@ func (l *Liar) replayColumn(p *packet, column *heartbeat.Column) bool {
 	for delay := 10 * time.Second; delay <= time.Minute; delay += 10 * time.Second {
 		replayed := &heartbeat.Column{Rows: slices.Clone(column.Rows)}
 		for _, row := range column.Rows {
-			row[8] += byte(delay / (256 * time.Millisecond)) // the second lowest byte of the date
+			row[len(heartbeat.Selector{})+4] += byte(delay / (256 * time.Millisecond)) // the second lowest byte of the date
 			replayed.Rows = append(replayed.Rows, row)
 		}
 		l.config.Scheduler.After(delay, func() { l.send(peer, &peermsg.Liveness{Payload: liveness.Messages.Marshal(replayed)}) })

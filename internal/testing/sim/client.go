@@ -26,6 +26,8 @@ type Client struct {
 	Machine
 	// IsCutOff drops all that the process sends or is sent.
 	IsCutOff bool
+	// DropsReply, unless nil, selects replies that never arrive.
+	DropsReply func(protocol.Message) bool
 	// ClockOffset is added to its wall clock.
 	ClockOffset time.Duration
 	// DatagramCount counts those that it has sent.

@@ -162,7 +162,11 @@ func (c *clientConnection) CountRetransmissions() int {
 
 func (c *clientConnection) sendReply(encoded []byte) {
 	c.process.chargeMessage(len(encoded))
-	c.transmitReply(len(encoded), func() { c.handler.HandleFrame(c.decodeFrame(encoded)) })
+	c.transmitReply(len(encoded), func() {
+		if frame := c.decodeFrame(encoded); c.client.DropsReply == nil || !c.client.DropsReply(frame.Message) {
+			c.handler.HandleFrame(frame)
+		}
+	})
 }
 
 func (c *clientConnection) transmitCall(byteCount int, deliver func()) {
