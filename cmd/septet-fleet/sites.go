@@ -27,7 +27,7 @@ run in a new network namespace, and need Linux with unshare, ip and tc in PATH.`
   septet-fleet sites --fault false-estimates,bad-shares --faulty r1,r4 -- --instances 8100 --rate 270 --hosts 1000
   septet-fleet sites --relays 6 --relay-fault forge-refusals -- --instances 8100 --rate 270 --hosts 1000`,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			removeDirectory, err := prepareCluster(&options.ClusterOptions)
+			removeDirectory, err := prepareCluster(&options.ClusterOptions, false)
 			if err != nil {
 				return err
 			}
@@ -46,6 +46,7 @@ run in a new network namespace, and need Linux with unshare, ip and tc in PATH.`
 	flags.Float64Var(&options.MegabytesPerSecond, "bandwidth", 0, "`MB/s` that each replica can send while timing (default: unlimited)")
 	flags.DurationVar(&options.FaultDelay, "fault-after", 0, "time from the first request to the fault, which may be negative")
 	flags.DurationVar(&options.SetupTime, "setup-time", 10*time.Second, "time for the hosts to enrol and fill their caches")
+	flags.BoolVar(&options.HasRSARoot, "rsa-issuer", false, "create an RSA root first")
 	output.addFlags(command)
 	return command
 }
@@ -59,15 +60,18 @@ func addClusterFlags(command *cobra.Command, options *sites.ClusterOptions) {
 	flags.StringSliceVar(&options.FaultyReplicas, "faulty", []string{"r1", "r2"}, "`names` of the replicas that have the fault")
 	flags.StringSliceVar(&options.RelayFaults, "relay-fault", options.RelayFaults, sites.FaultKill+", "+sites.FaultPause+", or behaviours of the lying-relay command, by `name`")
 	flags.IntVar(&options.FaultyRelayCount, "faulty-relays", options.FaultyRelayCount, "number of relays that have the relay fault")
-	flags.BoolVar(&options.HasRSARoot, "rsa-issuer", false, "create an RSA root first")
 	flags.IntVar(&options.BasePort, "base-port", 23000, "first of the cluster's 100 loopback ports")
 	flags.StringVar(&options.Directory, "dir", "", "new `directory` to keep the cluster and its logs in (default: temporary)")
 }
 
-// prepareCluster sets the executable and creates the directory. The result removes a temporary one.
-func prepareCluster(options *sites.ClusterOptions) (removeDirectory func(), err error) {
+// prepareCluster sets the executable and creates the directory, unless isResumed. The result removes a temporary one.
+func prepareCluster(options *sites.ClusterOptions, isResumed bool) (removeDirectory func(), err error) {
 	if options.Executable, err = os.Executable(); err != nil {
 		return nil, err
+	}
+	if isResumed {
+		_, err := os.Stat(options.Directory)
+		return func() {}, err
 	}
 	if options.Directory != "" {
 		return func() {}, os.Mkdir(options.Directory, 0o755)

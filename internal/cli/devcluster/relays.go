@@ -125,11 +125,19 @@ func (c *Cluster) WaitUntilRelayListed(ctx context.Context, number int) error {
 		if process := c.Relay(number); !process.Running() {
 			return nil, fmt.Errorf("%s: %w", RelayName(number), process.describeExit())
 		}
-		for _, metric := range []string{"septet_relay_ready", "septet_relay_registered"} {
-			if value, err := FetchMetric(ctx, c.RelayStatusURL(number), metric); value != 1 {
-				return cmp.Or(err, fmt.Errorf("%s has %s %v: %s", RelayName(number), metric, value, c.Relay(number).ReadLogTail(1))), nil
-			}
+		if err := CheckRelayListed(ctx, RelayName(number), c.RelayStatusURL(number)); err != nil {
+			return fmt.Errorf("%w: %s", err, c.Relay(number).ReadLogTail(1)), nil
 		}
 		return nil, nil
 	})
+}
+
+// CheckRelayListed returns an error unless the relay with name is ready, and has found its own endpoint in the log.
+func CheckRelayListed(ctx context.Context, name, statusURL string) error {
+	for _, metric := range []string{"septet_relay_ready", "septet_relay_registered"} {
+		if value, err := FetchMetric(ctx, statusURL, metric); value != 1 {
+			return cmp.Or(err, fmt.Errorf("%s has %s %v", name, metric, value))
+		}
+	}
+	return nil
 }

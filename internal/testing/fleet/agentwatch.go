@@ -18,16 +18,11 @@ const agentPollInterval = 250 * time.Millisecond
 func (h *hostLoad) watchAgent(ctx context.Context) error {
 	recordedCount := 0
 	for h.waitUntil(ctx, h.getTime()+agentPollInterval) {
-		status, err := fetchAgentStatus(ctx, h.Agent.StatusListen)
+		status, err := fetchAgentStatus(ctx, "http://"+h.Agent.StatusListen)
 		if err != nil {
 			continue // The agent does not listen yet. If it never does, the record has no ready time.
 		}
-		validCount, now := 0, time.Now()
-		for _, instance := range status.Instances {
-			if instance.NotAfter.After(now) {
-				validCount++
-			}
-		}
+		validCount := countValidCertificates(&status)
 		h.recorder.update(func(entry *hostEntry) { entry.Certificates += validCount - recordedCount })
 		recordedCount = validCount
 		if validCount == len(status.Instances) {
@@ -38,8 +33,26 @@ func (h *hostLoad) watchAgent(ctx context.Context) error {
 	return nil
 }
 
-func fetchAgentStatus(ctx context.Context, address string) (status agent.Status, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/readyz", nil)
+func countValidCertificates(status *agent.Status) (count int) {
+	for _, instance := range status.Instances {
+		if instance.NotAfter.After(time.Now()) {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckAgentCertificates returns an error unless the agent has instances, and each has a valid certificate.
+func CheckAgentCertificates(ctx context.Context, statusURL string) error {
+	status, err := fetchAgentStatus(ctx, statusURL)
+	if count := countValidCertificates(&status); err == nil && (count == 0 || count < len(status.Instances)) {
+		return fmt.Errorf("the agent at %s has %d of %d certificates", statusURL, count, len(status.Instances))
+	}
+	return err
+}
+
+func fetchAgentStatus(ctx context.Context, statusURL string) (status agent.Status, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, statusURL+"/readyz", nil)
 	if err != nil {
 		return status, err
 	}

@@ -10,8 +10,8 @@ import (
 
 const (
 	maxResponseSize = 1232
-	// maxCompleteSize is the size of the largest service for which DNS returns every endpoint.
-	maxCompleteSize = 48
+	// MaxCompleteSize is the size of the largest service for which DNS returns every endpoint.
+	MaxCompleteSize = 48
 )
 
 // errRefused reports SERVFAIL, which is how an agent refuses to answer from stale data.
@@ -83,7 +83,7 @@ func (p *plan) checkOffsets(service int, offsets []int, isComplete bool) error {
 			return fmt.Errorf("address of %s was not registered or is repeated", getAddress(offset))
 		}
 	}
-	if isComplete && (len(offsets) == 0 || (size <= maxCompleteSize && len(offsets) != size)) {
+	if isComplete && (len(offsets) == 0 || (size <= MaxCompleteSize && len(offsets) != size)) {
 		return fmt.Errorf("answer has %d of %d addresses", len(offsets), size)
 	}
 	return nil

@@ -98,7 +98,7 @@ func (d *dnsLoad) expireQueries(now time.Duration) {
 }
 
 func (d *dnsLoad) receiveResponses() {
-	packet, offsets := make([]byte, maxResponseSize), make([]int, 0, maxCompleteSize)
+	packet, offsets := make([]byte, maxResponseSize), make([]int, 0, MaxCompleteSize)
 	for {
 		size, err := d.connection.Read(packet)
 		if errors.Is(err, net.ErrClosed) {

@@ -86,3 +86,9 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 	}
 	return nil
 }
+
+// GobEncode implements gob.GobEncoder.
+func (h *Histogram) GobEncode() ([]byte, error) { return h.MarshalJSON() }
+
+// GobDecode implements gob.GobDecoder.
+func (h *Histogram) GobDecode(data []byte) error { return h.UnmarshalJSON(data) }

@@ -43,6 +43,8 @@ type simulatedHost struct {
 	dependencies []int
 	// unseenRevocations holds the instances whose revocation of this phase the host's CRL does not list yet.
 	unseenRevocations []int32
+	// hasUnknownSerials is set if the serial of one of those had not arrived when the list did.
+	hasUnknownSerials bool
 }
 
 // A clusterWithoutWatch keeps the reconciler from starting a resolver. Its host learns of a mark only from a refusal.
@@ -50,22 +52,25 @@ type clusterWithoutWatch struct{ reconcile.Cluster }
 
 func (clusterWithoutWatch) Watch(*sched.Scope, names.Query, func(names.Answer)) {}
 
-func (s *shardSetup) deriveOperatorKey(shardIndex int) ed25519.PrivateKey {
+func (s *fleetSetup) deriveOperatorKey(shardIndex int) ed25519.PrivateKey {
 	return s.deriveHostKey(int32(-1 - shardIndex))
 }
 
-func (s *shardSetup) deriveHostKey(number int32) ed25519.PrivateKey {
+func (s *fleetSetup) deriveHostKey(number int32) ed25519.PrivateKey {
 	mac := hmac.New(sha256.New, s.TokenKey.Seed())
 	mac.Write([]byte(strconv.Itoa(int(number))))
 	return ed25519.NewKeyFromSeed(mac.Sum(nil))
 }
 
-// newHostConfig gives each host a source address of its own. The operator has a negative number, and no datacenter, so it uses no relay.
+// newHostConfig gives each host a source address of its own, on loopback. The operator has a negative number, and no datacenter, so it uses no relay.
 func (s *shard) newHostConfig(key ed25519.PrivateKey, number int32) host.Config {
 	config := host.Config{
 		Scheduler: s.scheduler, Entropy: rand.Reader, GenesisHash: s.GenesisHash, HostKey: key, Chain: s.chain, Validity: blocking.DefaultValidity,
 	}
-	source := netip.AddrFrom4([4]byte{127, byte(64 + number>>16), byte(number >> 8), byte(number)})
+	var source netip.Addr
+	if s.UsesLoopback {
+		source = netip.AddrFrom4([4]byte{127, byte(64 + number>>16), byte(number >> 8), byte(number)})
+	}
 	config.Network = blocking.NewNetwork(s.loop, func(ctx context.Context, network, address string) (net.Conn, error) {
 		if number >= 0 {
 			s.countDial(network, address)
@@ -121,7 +126,8 @@ func (s *shard) startHost(number int32) {
 }
 
 func (s *shard) observeCommit(result *submit.Result) {
-	s.recordHead(time.Now(), result.Receipt.Head.Size)
+	s.outbox.addTree(result.Receipt.Head.Tree)
+	s.recordTree(time.Now(), result.Receipt.Head.Tree)
 	switch operation := result.Request.Operation.(type) {
 	case *schema.OpenIncarnation:
 		s.result.OpenCount++

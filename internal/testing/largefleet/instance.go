@@ -83,8 +83,11 @@ func (s *shard) recordCertificate(i *instance, expected schema.InstanceName, cer
 		return fmt.Errorf("certificate %d names %q, expected %s", certificate.Receipt.Index, certificate.Leaf.DNSNames, expected)
 	}
 	i.serial = certificate.Receipt.Index
-	if row := &s.rows[i.number]; row.startIndex.CompareAndSwap(0, i.serial) {
-		row.startedAt.Store(time.Now().UnixNano())
+	if known := &s.rows[i.number]; known.StartIndex == 0 {
+		if known.StartIndex = i.serial; s.phase.Duration > 0 {
+			known.StartedAt = time.Now().UnixNano()
+		}
+		s.publishRow(i.number)
 	}
 	return nil
 }
@@ -94,14 +97,13 @@ func (s *shard) stopInstance(e event) {
 	stopped.removal = h.Lifetime.WithTimeout(requestTimeout)
 	stopped.removal.OnCancel(func() {
 		var err error
-		if s.rows[e.instance].stopIndex.Load() == stopRequested {
+		if s.rows[e.instance].StopIndex == 0 {
 			err = fmt.Errorf("remove %s: %w", name, stopped.removal.Err())
 		}
 		delete(s.running, e.instance)
 		s.result.Stops = append(s.result.Stops, s.newOutcome(e.at, err))
 		finish()
 	})
-	s.rows[e.instance].stopIndex.Store(stopRequested)
 	stopped.cancelRequest()
 	h.Endpoints.Unhold(name, stopped)
 	h.Endpoints.Release(name)
@@ -110,7 +112,8 @@ func (s *shard) stopInstance(e event) {
 func (s *shard) observeRemoval(name schema.InstanceName, receipt *schema.Receipt) {
 	number, _ := s.findInstance(name)
 	if stopped := s.running[number]; stopped != nil && stopped.removal != nil {
-		s.rows[number].stopIndex.Store(receipt.Index)
+		s.rows[number].StopIndex = receipt.Index
+		s.publishRow(number)
 		stopped.removal.Close()
 	}
 }

@@ -38,9 +38,15 @@ type plan struct {
 	// Events visit the slots of each cycle in turn, so two events rarely concern one instance at the same time.
 	jobs, services slotCycle
 	random         *rand.Rand
+	// phaseStart and phaseEnd are the plan times of the latest phase. Plan time is the sum of the Durations, and starts at 1 ns.
+	phaseStart, phaseEnd time.Duration
 }
 
-type plannedInstance struct{ service, host int32 }
+type plannedInstance struct {
+	service, host int32
+	// stopAt is the plan time of its stop, or 0 if it has none so far.
+	stopAt time.Duration
+}
 
 // A slotCycle is a list of slots and the position of the next.
 type slotCycle struct {
@@ -77,7 +83,7 @@ type event struct {
 }
 
 func newPlan(size Size) *plan {
-	p := &plan{Size: size, random: rand.New(rand.NewPCG(1, 1)), instances: make([]plannedInstance, size.InstanceCount), current: make([]int32, size.InstanceCount)}
+	p := &plan{Size: size, phaseEnd: 1, random: rand.New(rand.NewPCG(1, 1)), instances: make([]plannedInstance, size.InstanceCount), current: make([]int32, size.InstanceCount)}
 	for slot := range p.current {
 		p.current[slot] = int32(slot)
 	}
@@ -107,16 +113,9 @@ func (p *plan) isInLostDatacenter(instance int32) bool {
 	return getDatacenterIndex(p.instances[instance].host) == lostDatacenter
 }
 
-// countStarts returns a bound on the number of instances that phases add.
-func countStarts(phases []phase) (count int) {
-	for _, current := range phases {
-		count += int((current.ChurnRate+current.ReplacementRate)*current.Duration.Seconds()) + 3
-	}
-	return count
-}
-
 // addPhase advances the plan to the end of next, and returns the events of the whole fleet in the order of their times if it has a Duration.
 func (p *plan) addPhase(next *phase) []event {
+	p.phaseStart, p.phaseEnd = p.phaseEnd, p.phaseEnd+next.Duration
 	switch next.Kind {
 	case startPhase, restartPhase:
 		return p.listEventsOfAllSlots(startEvent)
@@ -162,6 +161,9 @@ func (p *plan) scheduleLoad(next *phase) (events []event) {
 			if kind != startEvent {
 				events = append(events, event{at, p.current[slot], kind})
 			}
+			if kind == stopEvent {
+				p.instances[p.current[slot]].stopAt = p.phaseStart + at
+			}
 			if kind == startEvent || kind == stopEvent {
 				events = append(events, event{at, p.replaceInstance(slot, isLost), startEvent})
 			}
@@ -202,7 +204,7 @@ func (p *plan) replaceInstance(slot int32, avoidsLostDatacenter bool) int32 {
 	for avoidsLostDatacenter && getDatacenterIndex(host) == lostDatacenter {
 		host = p.random.Int32N(int32(p.HostCount))
 	}
-	p.instances, p.current[slot] = append(p.instances, plannedInstance{service, host}), added
+	p.instances, p.current[slot] = append(p.instances, plannedInstance{service: service, host: host}), added
 	p.serviceInstances[service] = append(p.serviceInstances[service], added)
 	return added
 }
@@ -227,6 +229,13 @@ func (p *plan) findInstance(name schema.InstanceName) (instance int32, found boo
 	}
 	var buffer [instanceIDLength]byte
 	return instance, name.Service == p.serviceNames[p.instances[instance].service] && name.Instance == string(appendInstanceID(buffer[:0], instance))
+}
+
+// findAddress returns the instance that has the IP address.
+func (p *plan) findAddress(address netip.Addr) (instance int32, found bool) {
+	octets := address.As16()
+	instance = int32(octets[13])<<16 | int32(octets[14])<<8 | int32(octets[15])
+	return instance, int(instance) < len(p.instances) && getAddress(instance).Addr() == address
 }
 
 // getAddress returns an address that no other instance has.

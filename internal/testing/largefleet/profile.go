@@ -2,28 +2,33 @@ package largefleet
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 )
 
 const (
-	// profileVariable holds the path of a process's CPU profile. SIGUSR1 starts that, and SIGUSR2 writes it.
+	// profileVariable holds the path of a process's profiles, without their suffixes. SIGUSR1 starts the CPU profile, and SIGUSR2 writes both.
 	profileVariable = "SEPTET_FLEET_PROFILE"
 	// profiledReplica is neither faulty by default nor in the lost datacenter.
-	profiledReplica = 3
-	profileTimeout  = 10 * time.Second
+	profiledReplica                     = 3
+	profileTimeout, metricsTimeout      = 10 * time.Second, time.Second
+	cpuProfileSuffix, heapProfileSuffix = ".pprof", ".heap"
 )
 
-// ServeProfileRequests lets the coordinator that has started this process profile it.
+// ServeProfileRequests lets the parent of this process profile it.
 func ServeProfileRequests() {
 	path := os.Getenv(profileVariable)
 	if path == "" {
@@ -39,7 +44,8 @@ func ServeProfileRequests() {
 				profile.Reset()
 				err = pprof.StartCPUProfile(&profile)
 			} else {
-				err = disk.WritePath(path, profile.Bytes(), 0o644)
+				var heap bytes.Buffer
+				err = errors.Join(pprof.WriteHeapProfile(&heap), disk.WritePath(path+cpuProfileSuffix, profile.Bytes(), 0o644), disk.WritePath(path+heapProfileSuffix, heap.Bytes(), 0o644))
 			}
 			if err != nil {
 				fmt.Fprintln(os.Stderr, "profile:", err)
@@ -48,52 +54,65 @@ func ServeProfileRequests() {
 	}()
 }
 
-func (r *runner) getProfilePath(name string) string {
-	return filepath.Join(r.ProfileDirectory, name+".new")
-}
-
-func (r *runner) getProfileSetting(name string) string {
-	if r.ProfileDirectory == "" {
+func (m *machine) getProfileSetting(r role) string {
+	if m.ProfileDirectory == "" || !r.isProfiled() {
 		return profileVariable + "="
 	}
-	return profileVariable + "=" + r.getProfilePath(name)
+	return profileVariable + "=" + filepath.Join(m.ProfileDirectory, r.getName())
 }
 
-// startProfiles profiles one process of each role until the call of its result.
-func (r *runner) startProfiles(current *phase) (stop func() error) {
-	if r.ProfileDirectory == "" {
-		return func() error { return nil }
-	}
-	type profiled struct {
-		role, name string
-		pid        int
-	}
-	processes := []profiled{{"replica", devcluster.ReplicaName(profiledReplica), r.cluster.Replica(profiledReplica).PID()}, {"shard", "shard0", r.shards[0].command.Process.Pid}}
-	if r.RelayCount > 0 {
-		processes = append(processes, profiled{"relay", devcluster.RelayName(1), r.cluster.Relay(1).PID()})
-	}
+// isProfiled holds for one process of each kind.
+func (r role) isProfiled() bool {
+	return r.kind == replicaRole && r.number == profiledReplica || r.kind == relayRole && r.number == 1 || r.kind == shardRole && r.number == 0
+}
+
+// startProfiles profiles this machine's processes for which isProfiled holds, until the call of its result.
+func (m *machine) startProfiles(current *phase) (stop func() error) {
+	profiled := slices.DeleteFunc(slices.Clone(m.roles), func(r role) bool { return m.ProfileDirectory == "" || !r.isProfiled() })
 	signalAll := func(sent syscall.Signal) {
-		for _, process := range processes {
-			_ = syscall.Kill(process.pid, sent) // The profile of a process that has exited is missed below.
+		for _, r := range profiled {
+			if process := m.getProcess(r); process.Running() {
+				_ = syscall.Kill(process.PID(), sent) // The profile of a process that has exited is missed below.
+			}
 		}
 	}
-	if current.Kind == restartPhase {
+	if current.Kind == restartPhase && len(profiled) > 0 {
 		time.Sleep(time.Second) // The signal would end a process that has only just started.
 	}
 	signalAll(syscall.SIGUSR1)
 	return func() (err error) {
 		signalAll(syscall.SIGUSR2)
 		deadline := time.Now().Add(profileTimeout)
-		for _, process := range processes {
-			rename := func() error {
-				return os.Rename(r.getProfilePath(process.name), filepath.Join(r.ProfileDirectory, current.Name+"-"+process.role+".pprof"))
+		for _, r := range profiled {
+			for _, suffix := range []string{cpuProfileSuffix, heapProfileSuffix} {
+				rename := func() error {
+					return os.Rename(filepath.Join(m.ProfileDirectory, r.getName()+suffix), filepath.Join(m.ProfileDirectory, current.Name+"-"+string(r.kind)+suffix))
+				}
+				renameErr := rename()
+				for ; renameErr != nil && time.Now().Before(deadline); renameErr = rename() {
+					time.Sleep(pollInterval)
+				}
+				err = errors.Join(err, renameErr)
 			}
-			renameErr := rename()
-			for ; renameErr != nil && time.Now().Before(deadline); renameErr = rename() {
-				time.Sleep(pollInterval)
-			}
-			err = errors.Join(err, renameErr)
 		}
 		return err
 	}
+}
+
+// saveMetrics writes PHASE-NAME.metrics for each replica and relay of this machine that responds.
+func (m *machine) saveMetrics(ctx context.Context, current *phase) error {
+	ctx, cancel := context.WithTimeout(ctx, metricsTimeout)
+	defer cancel()
+	var fetches errgroup.Group
+	for _, r := range m.roles {
+		if m.ProfileDirectory != "" && r.isServer() {
+			fetches.Go(func() error {
+				if text, err := devcluster.FetchURL(ctx, m.layout.getStatusURL(r)+"/metrics"); err == nil {
+					return os.WriteFile(filepath.Join(m.ProfileDirectory, current.Name+"-"+r.getName()+".metrics"), text, 0o644)
+				}
+				return nil
+			})
+		}
+	}
+	return fetches.Wait()
 }

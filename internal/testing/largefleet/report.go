@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/testing/fleet"
 )
 
@@ -44,8 +44,10 @@ type report struct {
 	commitCount int64
 	// rejoinTime is that of a restarted replica, and at most callTimeout.
 	rejoinTime time.Duration
+	// failures counts the processes that have exited without a fault, and the other checks that have failed.
+	failures errorTally
 
-	requests, quietRequests, stops, revocations, caches *fleet.Report
+	requests, quietRequests, stops, revocations, caches, agentStarts *fleet.Report
 	// parts and verdicts are filled by writeText.
 	parts, verdicts []string
 }
@@ -53,6 +55,7 @@ type report struct {
 func (r *report) summarize() {
 	r.requests, r.quietRequests, r.caches = fleet.SummarizeOutcomes("", r.Requests), fleet.SummarizeOutcomes("", r.QuietRequests), fleet.SummarizeOutcomes("", r.Caches)
 	r.stops, r.revocations = fleet.SummarizeOutcomes("", r.Stops), fleet.SummarizeOutcomes("", r.Revocations)
+	r.agentStarts = fleet.SummarizeOutcomes("", r.AgentStarts)
 }
 
 func (r *report) countMarkedHosts() int64 {
@@ -64,15 +67,18 @@ func (r *report) countMarkedHosts() int64 {
 
 // getFault returns an error unless every answer was right, and every request that had time enough has succeeded.
 func (r *report) getFault() error {
-	failedCount := r.quietRequests.Failed + r.stops.Failed + r.revocations.Failed + r.caches.Failed
+	failedCount := r.quietRequests.Failed + r.stops.Failed + r.revocations.Failed + r.caches.Failed + r.agentStarts.Failed
 	if r.phase.Kind != overloadPhase {
 		failedCount += r.requests.Failed
 	}
-	if wrongCount := r.Wrong.Count + r.census.wrong.Count; failedCount > 0 || wrongCount > 0 {
+	if wrongCount := r.Lookups.Wrong.Count + r.AgentLookups.Wrong.Count + r.census.wrong.Count; failedCount > 0 || wrongCount > 0 {
 		return fmt.Errorf("phase %s: %d requests failed and %d answers were wrong", r.phase.Name, failedCount, wrongCount)
 	}
 	if r.census.err != nil {
 		return errors.New("phase " + r.phase.Name + " has no census")
+	}
+	if r.failures.Count > 0 {
+		return fmt.Errorf("phase %s: %s", r.phase.Name, r.failures.First)
 	}
 	return nil
 }
@@ -108,6 +114,7 @@ func (r *report) writeText(w io.Writer) {
 			r.addPart("=> %s", strings.Join(r.verdicts, ", "))
 		}
 		fmt.Fprintf(w, "%s: %s\n", r.phase.Name, strings.Join(r.parts, "; "))
+		r.writeMachines(w)
 	}
 	r.writeProblems(w)
 }
@@ -119,7 +126,7 @@ func (r *report) describeRequests() {
 	}
 	isMet := requests.Failed == 0
 	if r.phase.Duration == 0 {
-		seconds := max(requests.Seconds, r.caches.Seconds)
+		seconds := max(requests.Seconds, r.caches.Seconds, r.agentStarts.Seconds)
 		r.addPart("%d in %.1f s, p50 %.0f, stall %.0f", requests.Verified, seconds, requests.P50, requests.MaxStall)
 		if r.phase.Window > 0 {
 			r.addPart("window %d", r.phase.Window)
@@ -153,40 +160,63 @@ func (r *report) describeRequests() {
 }
 
 func (r *report) describeLookups() {
-	if count := r.CorrectCount + r.Refused.Count + r.Wrong.Count; count > 0 {
-		r.addPart("refused %d of %d", r.Refused.Count, count)
-		r.addVerdict("H3", float64(r.Refused.Count) <= maxRefusedShare*float64(count))
+	all := r.Lookups
+	if all.merge(&r.AgentLookups); all.countAll() > 0 {
+		r.addPart("refused %d of %d", all.Refused.Count, all.countAll())
+		r.addVerdict("H3", float64(all.Refused.Count) <= maxRefusedShare*float64(all.countAll()))
 	}
 	if delay := r.Changes.Delays.ComputeQuantile(0.99); r.Changes.Count > 0 {
 		r.addPart("change p99 %d", delay.Milliseconds())
 		r.addVerdict("H4", delay <= maxChangeDelay)
 	}
 	if r.phase.Kind == regionLossPhase {
-		delay := r.LostSeenAt - faultDelay
+		delay := all.LostSeenAt - faultDelay
 		r.addPart("last in DNS at %.1f s, %d endpoints left", delay.Seconds(), r.census.lostCount)
-		r.addVerdict("H6 DNS", r.CorrectCount > 0 && delay <= maxRemovalDelay && r.census == censusResult{} && r.Wrong.Count == 0 && r.countMarkedHosts() == 0)
+		r.addVerdict("H6 DNS", all.CorrectCount > 0 && delay <= maxRemovalDelay && r.census == censusResult{} && all.Wrong.Count == 0 && r.countMarkedHosts() == 0)
 	}
 }
 
+func toGigabytes(byteCount int64) float64 { return float64(byteCount) / 1e9 }
+
 func (r *report) describeUsage() {
-	u := &r.usage
-	getCores := func(processorTime time.Duration) float64 { return processorTime.Seconds() / u.elapsed.Seconds() }
-	toGigabytes := func(byteCount int64) float64 { return float64(byteCount) / 1e9 }
-	busiest := slices.Max(u.replicas.times)
-	r.addPart("replica %.2f cores (%.1f s, mean %.1f s) %.1f GB %d sockets", getCores(busiest), busiest.Seconds(), u.replicas.sumTimes().Seconds()/float64(len(u.replicas.times)), toGigabytes(u.replicas.peakBytes), u.socketCount)
+	replicas, relays, shards := r.usage.summarize(replicaRole), r.usage.summarize(relayRole), r.usage.summarize(shardRole)
+	r.addPart("replica %.2f cores (%.1f s, mean %.1f s) %.1f GB %d sockets", replicas.maxCores, replicas.maxTime.Seconds(), replicas.time.Seconds()/devcluster.ReplicaCount, toGigabytes(replicas.peakBytes), replicas.maxSocketCount)
 	if r.RelayCount > 0 {
-		r.addPart("relays %.1f cores %.1f GB", getCores(u.relays.sumTimes()), toGigabytes(u.relays.residentBytes))
-		if u.socketCount > maxSocketCount {
+		r.addPart("relays %.1f cores %.1f GB", relays.cores, toGigabytes(relays.residentBytes))
+		if replicas.maxSocketCount > maxSocketCount {
 			r.addVerdict("H5 connections", false)
 		}
 	}
-	if r.HasDedicatedRelay && r.phase.ChurnRate > 0 {
-		hostsPerCore := float64(r.ResolverCount) / getCores(u.relays.times[0])
+	if r.phase.ChurnRate > 0 && (r.HasDedicatedRelay || r.RelayCount > 0 && r.ResolverCount == r.HostCount) {
+		hostsPerCore := float64(r.ResolverCount) / relays.cores
+		if r.HasDedicatedRelay {
+			hostsPerCore = float64(r.ResolverCount) / r.usage.getCores(getRoleName(relayRole, 1))
+		}
 		r.addPart("%.0f resolving hosts per relay core", hostsPerCore)
 		r.addVerdict("H11", hostsPerCore >= minHostsPerRelayCPU)
 	}
-	r.addPart("hosts %.1f cores %.1f GB", getCores(u.shards.sumTimes()), toGigabytes(u.shards.residentBytes))
+	r.addPart("hosts %.1f cores %.1f GB", shards.cores, toGigabytes(shards.residentBytes))
 	r.addPart("dials %d relay %d replica %d UDP, %d hedges", r.Dials.Relay, r.Dials.Replica, r.Dials.Datagram, r.HedgeCount)
+	if r.AgentCount > 0 {
+		agents := r.usage.summarize(agentRole)
+		r.addPart("agent %.3f cores %d MB, refused %d of %d", agents.cores/float64(r.AgentCount), agents.peakBytes/1e6, r.AgentLookups.Refused.Count, r.AgentLookups.countAll())
+	}
+	if len(r.AgentStarts) > 0 {
+		r.addPart("agents ready after %.1f s", r.agentStarts.Seconds)
+	}
+}
+
+// writeMachines writes the busiest machine of each role, if there are several.
+func (r *report) writeMachines(w io.Writer) {
+	var parts []string
+	for _, kind := range []roleKind{replicaRole, relayRole, shardRole} {
+		if u := r.usage.summarize(kind); len(r.usage) > 1 && u.count > 0 {
+			parts = append(parts, fmt.Sprintf("%s %.0f%% busy (process %.2f cores) %.1f MB/s %.0f packets/s, all send %.0f MB/s", kind, 100*u.maxBusyShare, u.maxCores, u.maxTraffic/1e6, u.maxPacketRate, u.traffic/1e6))
+		}
+	}
+	if len(parts) > 0 {
+		fmt.Fprintf(w, "  busiest machines: %s\n", strings.Join(parts, "; "))
+	}
 }
 
 func (r *report) writeProblems(w io.Writer) {
@@ -195,12 +225,15 @@ func (r *report) writeProblems(w io.Writer) {
 			fmt.Fprintf(w, "  %d %s: %.*s\n", count, description, maxErrorLength, example)
 		}
 	}
-	for _, outcomes := range []*fleet.Report{r.requests, r.quietRequests, r.stops, r.revocations, r.caches} {
+	for _, outcomes := range []*fleet.Report{r.requests, r.quietRequests, r.stops, r.revocations, r.caches, r.agentStarts} {
 		writeProblem(outcomes.Failed, "failed", cmp.Or(outcomes.Errors...))
 	}
 	writeProblem(r.Retries.Count, "retries", r.Retries.First)
-	writeProblem(r.Refused.Count, "lookups refused", r.Refused.First)
-	writeProblem(r.Wrong.Count, "WRONG answers", r.Wrong.First)
+	writeProblem(r.Lookups.Refused.Count, "lookups refused", r.Lookups.Refused.First)
+	writeProblem(r.AgentLookups.Refused.Count, "lookups refused by agents", r.AgentLookups.Refused.First)
+	writeProblem(r.Lookups.Wrong.Count, "WRONG answers", r.Lookups.Wrong.First)
+	writeProblem(r.AgentLookups.Wrong.Count, "WRONG answers of agents", r.AgentLookups.Wrong.First)
+	writeProblem(r.failures.Count, "FAILURES", r.failures.First)
 	writeProblem(r.census.wrong.Count, "WRONG services in the census", r.census.wrong.First)
 	writeProblem(r.Changes.UnseenCount, "changes", "not seen on another host")
 	writeProblem(r.countMarkedHosts(), "live hosts", "opened another incarnation")

@@ -45,13 +45,19 @@ type observation struct {
 	seenAt time.Time
 }
 
-func (s *shard) addResolver(h *simulatedHost) {
-	popularity := rand.NewZipf(rand.New(rand.NewPCG(uint64(h.number), 0)), popularityExponent, 1, uint64(len(s.serviceNames)-1))
-	for len(h.dependencies) < min(dependencyCount, len(s.serviceNames)) {
-		if service := int(popularity.Uint64()); !slices.Contains(h.dependencies, service) {
-			h.dependencies = append(h.dependencies, service)
+// drawDependencies returns the services that a host looks up, most used first.
+func (p *plan) drawDependencies(hostNumber int) (services []int) {
+	popularity := rand.NewZipf(rand.New(rand.NewPCG(uint64(hostNumber), 0)), popularityExponent, 1, uint64(len(p.serviceNames)-1))
+	for len(services) < min(dependencyCount, len(p.serviceNames)) {
+		if service := int(popularity.Uint64()); !slices.Contains(services, service) {
+			services = append(services, service)
 		}
 	}
+	return services
+}
+
+func (s *shard) addResolver(h *simulatedHost) {
+	h.dependencies = s.drawDependencies(int(h.number))
 	if s.resolvers.hosts = append(s.resolvers.hosts, h); s.phase.Kind == restartPhase {
 		s.fillCache(h)
 	}
@@ -85,7 +91,8 @@ func (s *shard) fillCache(h *simulatedHost) {
 
 func (s *shard) startLookups() {
 	r := &s.resolvers
-	if r.lookups = sched.NewScope(s.loop); len(r.hosts) == 0 {
+	r.lookups = sched.NewScope(s.loop)
+	if s.startAgentLookups(r.lookups); len(r.hosts) == 0 {
 		return
 	}
 	scope, rank := r.lookups, rand.NewZipf(s.operator.Random, popularityExponent, 1, uint64(len(r.hosts[0].dependencies)-1))
@@ -125,12 +132,11 @@ func (s *shard) lookUpService(h *simulatedHost, service int) {
 
 func (s *shard) recordLookup(service int, minSize int64, answer names.Answer, err error) {
 	if err != nil {
-		s.result.Refused.add(err)
-	} else if lostCount, err := s.checkAnswer(service, answer, minSize); err != nil {
-		s.result.Wrong.add(err)
-	} else if s.result.CorrectCount++; lostCount > 0 {
-		s.result.LostSeenAt = s.getElapsed()
+		s.result.Lookups.Refused.add(err)
+		return
 	}
+	lostCount, err := s.checkAnswer(service, answer, minSize, s.getElapsed())
+	s.result.Lookups.addAnswer(lostCount, s.getElapsed(), err)
 }
 
 // prepareObservations samples the starts among the events of the whole fleet, evenly over time.
@@ -172,14 +178,16 @@ func (s *shard) watchInstance(o *observation) {
 // awaitsObservations reports whether a lookup or a watch may still get its answer.
 func (s *shard) awaitsObservations() bool {
 	r := &s.resolvers
-	return r.waitingCount > 0 || time.Since(r.stoppedAt) < observationTimeout && slices.ContainsFunc(r.observations, func(o *observation) bool { return o.seenAt.IsZero() })
+	return r.waitingCount > 0 || time.Since(r.stoppedAt) < observationTimeout && slices.ContainsFunc(r.observations, func(o *observation) bool {
+		return o.seenAt.IsZero() || s.rows[o.instance].StartedAt == 0
+	})
 }
 
 // finishObservations counts an unseen change with the time for which it was awaited. It skips a start without a receipt.
 func (s *shard) finishObservations() {
 	for _, o := range s.resolvers.observations {
 		o.scope.Close()
-		if startedAt := s.rows[o.instance].startedAt.Load(); startedAt != 0 {
+		if startedAt := s.rows[o.instance].StartedAt; startedAt != 0 {
 			s.result.Changes.record(time.Unix(0, startedAt), o.seenAt)
 		}
 	}

@@ -10,15 +10,15 @@ import (
 type shardResult struct {
 	// Requests are for certificates, or for enrolments. Caches has one outcome for each resolver that fills its cache.
 	Requests, QuietRequests, Stops, Revocations, Caches []fleet.Outcome
+	// AgentStarts has one outcome for each real agent that starts, which ends when it is ready and has resolved its dependencies.
+	AgentStarts []fleet.Outcome
 	// Retries counts the failed attempts of requests.
 	Retries errorTally
 	// Lag holds the time from the scheduled start of each event to its actual one.
 	Lag fleet.Histogram
 
-	CorrectCount   int64
-	Refused, Wrong errorTally
-	// LostSeenAt is the time of the last answer with an endpoint in the lost datacenter.
-	LostSeenAt time.Duration
+	// Lookups are those of simulated hosts.
+	Lookups, AgentLookups lookupTally
 	// Changes times starts, and Listings revocations, from their receipts to other hosts.
 	Changes, Listings delayTally
 
@@ -48,6 +48,32 @@ func (t *errorTally) merge(other errorTally) {
 	}
 }
 
+// A lookupTally counts the lookups of one kind of host.
+type lookupTally struct {
+	CorrectCount   int64
+	Refused, Wrong errorTally
+	// LostSeenAt is the time of the last answer with an endpoint in the lost datacenter.
+	LostSeenAt time.Duration
+}
+
+// addAnswer takes the results of a check.
+func (t *lookupTally) addAnswer(lostCount int, elapsed time.Duration, err error) {
+	if err != nil {
+		t.Wrong.add(err)
+	} else if t.CorrectCount++; lostCount > 0 {
+		t.LostSeenAt = elapsed
+	}
+}
+
+func (t *lookupTally) countAll() int64 { return t.CorrectCount + t.Refused.Count + t.Wrong.Count }
+
+func (t *lookupTally) merge(other *lookupTally) {
+	t.CorrectCount += other.CorrectCount
+	t.Refused.merge(other.Refused)
+	t.Wrong.merge(other.Wrong)
+	t.LostSeenAt = max(t.LostSeenAt, other.LostSeenAt)
+}
+
 // A delayTally times how soon changes are seen.
 type delayTally struct {
 	Delays             fleet.Histogram
@@ -74,10 +100,9 @@ func (r *shardResult) merge(other *shardResult) {
 	r.Stops, r.Revocations, r.Caches = append(r.Stops, other.Stops...), append(r.Revocations, other.Revocations...), append(r.Caches, other.Caches...)
 	r.Retries.merge(other.Retries)
 	r.Lag.Merge(&other.Lag)
-	r.CorrectCount += other.CorrectCount
-	r.Refused.merge(other.Refused)
-	r.Wrong.merge(other.Wrong)
-	r.LostSeenAt = max(r.LostSeenAt, other.LostSeenAt)
+	r.Lookups.merge(&other.Lookups)
+	r.AgentLookups.merge(&other.AgentLookups)
+	r.AgentStarts = append(r.AgentStarts, other.AgentStarts...)
 	r.Changes.merge(&other.Changes)
 	r.Listings.merge(&other.Listings)
 	r.OpenCount += other.OpenCount

@@ -25,14 +25,15 @@ func (s *shard) revokeCertificate(e event) {
 	target, row, finish := s.running[e.instance], &s.rows[e.instance], s.beginOperation()
 	scope := s.operator.Lifetime.WithTimeout(requestTimeout)
 	operation := &schema.RevokeCertificate{Name: s.getName(e.instance), Index: target.serial, KeepInstance: true}
-	row.revokedAt.Store(0)
-	row.revokedSerial.Store(target.serial)
+	row.RevokedSerial, row.RevokedAt = target.serial, 0
+	s.publishRow(e.instance)
 	s.operator.Submitter.Execute(scope, submit.Request{Build: submit.Fixed(operation), Signers: []ed25519.PrivateKey{s.operator.Submitter.GetHostKey()}}, env.CloseBefore(scope, func(_ *submit.Result, err error) {
 		defer finish()
 		if s.result.Revocations = append(s.result.Revocations, s.newOutcome(e.at, err)); err != nil {
 			return
 		}
-		row.revokedAt.Store(time.Now().UnixNano())
+		row.RevokedAt = time.Now().UnixNano()
+		s.publishRow(e.instance)
 		if target.removal == nil && target.request == nil {
 			s.requestCertificate(target, event{s.getElapsed(), e.instance, renewalEvent})
 		}
@@ -69,18 +70,29 @@ func (s *shard) observeList(h *simulatedHost) {
 		s.expectDueRevocations()
 	}
 	list, now := h.Revocations.GetList(), time.Now()
+	h.hasUnknownSerials = false
 	h.unseenRevocations = slices.DeleteFunc(h.unseenRevocations, func(instance int32) bool {
 		row := &s.rows[instance]
-		if serial := row.revokedSerial.Load(); serial == 0 || !list.IsSerialRevoked(serial) {
+		h.hasUnknownSerials = h.hasUnknownSerials || row.RevokedSerial == 0
+		if row.RevokedSerial == 0 || !list.IsSerialRevoked(row.RevokedSerial) {
 			return false
 		}
 		revokedAt := now // The CRL may precede the receipt.
-		if nanoseconds := row.revokedAt.Load(); nanoseconds != 0 {
+		if nanoseconds := row.RevokedAt; nanoseconds != 0 {
 			revokedAt = time.Unix(0, nanoseconds)
 		}
 		s.result.Listings.record(revokedAt, now)
 		return true
 	})
+}
+
+// observeLateSerials checks each list again that has arrived before the serial of a revocation.
+func (s *shard) observeLateSerials() {
+	for _, h := range s.revocations.hosts {
+		if h.hasUnknownSerials {
+			s.observeList(h)
+		}
+	}
 }
 
 func (s *shard) awaitsRevocations() bool {
@@ -91,7 +103,7 @@ func (s *shard) awaitsRevocations() bool {
 func (s *shard) finishRevocations() {
 	for _, h := range s.revocations.hosts {
 		for _, instance := range h.unseenRevocations {
-			if revokedAt := s.rows[instance].revokedAt.Load(); revokedAt != 0 {
+			if revokedAt := s.rows[instance].RevokedAt; revokedAt != 0 {
 				s.result.Listings.record(time.Unix(0, revokedAt), time.Time{})
 			}
 		}

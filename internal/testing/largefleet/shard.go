@@ -3,10 +3,10 @@ package largefleet
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
-	"io"
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -14,10 +14,8 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/blocking"
-	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/internal/testing/sites"
-	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
 
@@ -32,32 +30,25 @@ const (
 	pollInterval  = 20 * time.Millisecond
 )
 
-// A shardSetup is the first message to a shard. A phase and then its start time follow for each phase. The shard answers
-// the first with its live heap, and the second with a shardResult.
-type shardSetup struct {
+// A shardConfig is what a shard gets from the process of its machine.
+type shardConfig struct {
 	Size
 	Index int
-	// History holds the phases that have run, in an earlier process.
-	History     []phase
-	ClockOffset time.Duration
-
-	TablePath string
-	RowCount  int
-	Origin    time.Time
-
-	GenesisHash schema.Hash
-	// Chain and Relays are what a host has stored. ResolverRelays, if any, replace the relays of the hosts with a resolver.
-	Chain          []byte
-	Relays         []peers.Relay
-	ResolverRelays []string
-	// TokenKey also seeds the keys of the hosts and the operators.
-	TokenKey ed25519.PrivateKey
+	// Phases holds those that remain.
+	Phases             []phase
+	ClockOffset        time.Duration
+	CoordinatorAddress string
+	UsesLoopback       bool
+	Agents             []agentAddresses
 }
 
 // A shard runs the hosts whose number is Index modulo ShardCount. All but RunShard runs on its loop.
 type shard struct {
-	shardSetup
+	shardConfig
+	fleetSetup
 	*checker
+	// outbox holds what the other shards do not know yet.
+	outbox    receiptBatch
 	loop      *sched.Loop
 	scheduler *hostScheduler
 	emulation *sites.Emulation
@@ -83,31 +74,64 @@ type shard struct {
 	revocations  revocationLoad
 }
 
-// RunShard serves the coordinator's messages until input ends.
-func RunShard(ctx context.Context, input io.Reader, output io.Writer) error {
-	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
+// RunShard runs the shard that the file at configPath describes.
+func RunShard(ctx context.Context, configPath string) error {
 	s := &shard{loop: sched.NewLoop(), running: map[int32]*instance{}}
-	if err := decoder.Decode(&s.shardSetup); err != nil {
+	text, err := os.ReadFile(configPath)
+	if err != nil {
 		return err
 	}
+	if err := json.Unmarshal(text, &s.shardConfig); err != nil {
+		return fmt.Errorf("%s: %w", configPath, err)
+	}
+	coordinator, err := dialCoordinator(ctx, s.CoordinatorAddress, &message{Name: getRoleName(shardRole, s.Index)}, func(update *message) {
+		s.loop.Post(func() { // The loop starts after initialize.
+			s.applyReceipts(update.Receipts)
+			s.observeLateSerials()
+		})
+	})
+	if err != nil {
+		return err
+	}
+	defer coordinator.close()
+	first, err := coordinator.receive(ctx)
+	if err != nil {
+		return err
+	}
+	s.fleetSetup = *first.Setup
 	if err := s.initialize(); err != nil {
 		return err
 	}
+	s.applyReceipts(first.Receipts)
+	flush := func() {
+		if batch := s.outbox.take(); batch != nil {
+			coordinator.send(&message{IsUpdate: true, Receipts: batch})
+		}
+	}
+	s.loop.Post(func() { sched.Every(s.loop, receiptInterval, flush) })
 	go s.loop.Run(ctx)
-	for {
-		var next phase
-		var start time.Time
-		if err := decoder.Decode(&next); err != nil {
-			return err
+	for i, next := range s.Phases {
+		if i > 0 {
+			previousEnd, err := coordinator.receive(ctx)
+			if err != nil || previousEnd.IsLast || next.HasSimulatedOutage {
+				return err
+			}
+			next.applyCapacity(previousEnd.Capacity)
 		}
 		if err := s.loop.Call(ctx, func() { s.preparePhase(next) }); err != nil {
 			return err
 		}
-		if err := cmp.Or(encoder.Encode(measureLiveHeap()), decoder.Decode(&start)); err != nil {
+		schedule, err := coordinator.exchange(ctx, &message{LiveHeap: measureLiveHeap()})
+		if err != nil {
 			return err
 		}
 		results := make(chan *shardResult, 1)
-		s.loop.After(time.Until(start), func() { s.runPhase(start, func(result *shardResult) { results <- result }) })
+		s.loop.After(time.Until(schedule.Start), func() {
+			s.runPhase(schedule.Start, func(result *shardResult) {
+				flush()
+				results <- result
+			})
+		})
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -115,9 +139,24 @@ func RunShard(ctx context.Context, input io.Reader, output io.Writer) error {
 			if next.RevocationRate > 0 {
 				result.LiveHeap = measureLiveHeap()
 			}
-			if err := encoder.Encode(result); err != nil {
-				return err
-			}
+			coordinator.send(&message{Result: result})
+		}
+	}
+	_, err = coordinator.receive(ctx) // The hosts send heartbeats until the last census is over.
+	return err
+}
+
+// publishRow sends the row of an instance of this shard to the others.
+func (s *shard) publishRow(instance int32) {
+	s.outbox.Rows = append(s.outbox.Rows, rowUpdate{instance, s.rows[instance]})
+}
+
+// applyReceipts skips the rows that this shard has published, which it may have changed since.
+func (s *shard) applyReceipts(batch *receiptBatch) {
+	s.recordTree(time.Now(), batch.Tree)
+	for _, update := range batch.Rows {
+		if s.hosts == nil || !s.ownsInstance(update.Instance) {
+			s.rows[update.Instance] = update.Row
 		}
 	}
 }
@@ -137,15 +176,8 @@ func (s *shard) initialize() (err error) {
 	if s.chain, err = verify.ParseChain(s.Chain, s.GenesisHash); err != nil {
 		return err
 	}
-	shared, err := openTable(s.TablePath, s.RowCount, s.Origin)
-	if err != nil {
-		return err
-	}
 	s.scheduler = &hostScheduler{s.loop, s.ClockOffset, map[time.Duration][]func(){}}
-	s.checker, s.result = newChecker(newPlan(s.Size), shared), new(shardResult)
-	for i := range s.History {
-		s.addPhase(&s.History[i])
-	}
+	s.checker, s.result = newChecker(s.Size, s.History), new(shardResult)
 	s.leafKeys = make([][]byte, min(leafKeyCount, s.InstanceCount))
 	for i := range s.leafKeys {
 		key, err := blocking.GenerateKey("")
@@ -169,7 +201,7 @@ func (s *shard) getHost(number int32) *simulatedHost {
 }
 
 func (s *shard) preparePhase(next phase) {
-	s.phase, s.hasLostDatacenter = next, next.Kind == regionLossPhase
+	s.phase = next
 	events := s.addPhase(&next)
 	s.prepareObservations(events)
 	s.prepareRevocations(events)
@@ -187,6 +219,7 @@ func (s *shard) runPhase(start time.Time, done func(*shardResult)) {
 		s.enrolHosts()
 	case startPhase, restartPhase:
 		s.hosts = make([]*simulatedHost, (s.HostCount-s.Index+s.ShardCount-1)/s.ShardCount)
+		s.awaitAgents()
 	case cachePhase:
 		s.fillCaches()
 	default:

@@ -1,7 +1,6 @@
 package sites
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,9 +37,10 @@ const (
 
 var (
 	// Datacenters names the sites.
-	Datacenters        = []string{"dc1", "dc2", "dc3"}
-	siteSizes          = []int{3, 2, 2}
-	replicaDatacenters = (&devcluster.Options{SiteSizes: siteSizes}).ListDatacenters()
+	Datacenters = []string{"dc1", "dc2", "dc3"}
+	siteSizes   = []int{3, 2, 2}
+	// ReplicaDatacenters holds the site of r1, r2 and so on.
+	ReplicaDatacenters = (&devcluster.Options{SiteSizes: siteSizes}).ListDatacenters()
 )
 
 // ClusterOptions describe a Cluster.
@@ -48,9 +48,7 @@ type ClusterOptions struct {
 	// Executable is the path of septet-fleet, and Directory is an empty directory.
 	Executable, Directory string
 	BasePort              int
-	// CertificateLifetime is 6 hours if it is 0.
-	CertificateLifetime time.Duration
-	RoundTrip           time.Duration
+	RoundTrip             time.Duration
 	// MegabytesPerSecond, unless 0, limits what each replica sends on all its connections together.
 	MegabytesPerSecond float64
 	RelayCount         int
@@ -60,8 +58,6 @@ type ClusterOptions struct {
 	// RelayFaults is FaultKill, FaultPause or behaviours of package relayliar. It applies to the last FaultyRelayCount relays.
 	RelayFaults      []string
 	FaultyRelayCount int
-	// GetCommandPrefix, unless nil, returns the arguments of env that precede the command of the replica or relay with name.
-	GetCommandPrefix func(name string) []string
 }
 
 func stopsProcesses(faults []string) bool {
@@ -83,7 +79,7 @@ func (o *ClusterOptions) shapesTraffic() bool { return o.MegabytesPerSecond > 0 
 // listFaultyDatacenters returns the distinct datacenters of FaultyReplicas.
 func (o *ClusterOptions) listFaultyDatacenters() (listed []string) {
 	for _, name := range o.FaultyReplicas {
-		listed = append(listed, replicaDatacenters[devcluster.ReplicaNumber(name)-1])
+		listed = append(listed, ReplicaDatacenters[devcluster.ReplicaNumber(name)-1])
 	}
 	slices.Sort(listed)
 	return slices.Compact(listed)
@@ -96,7 +92,8 @@ func (o *ClusterOptions) listFaultyRelays() (numbers []int) {
 	return numbers
 }
 
-func (o *ClusterOptions) validate() (err error) {
+// Validate checks the faults and the network.
+func (o *ClusterOptions) Validate() (err error) {
 	for _, name := range o.FaultyReplicas {
 		if number := devcluster.ReplicaNumber(name); number < 1 || number > devcluster.ReplicaCount || name != devcluster.ReplicaName(number) {
 			return fmt.Errorf("faulty replica is %q, expected r1 to r%d", name, devcluster.ReplicaCount)
@@ -124,16 +121,13 @@ func (o *ClusterOptions) validate() (err error) {
 // A Cluster is seven replicas and any relays in three emulated sites.
 type Cluster struct {
 	*devcluster.Cluster
-	// ClockOffset is added to the wall clock of each replica that starts afterwards.
-	ClockOffset time.Duration
-
 	options ClusterOptions
 }
 
 // StartCluster returns a serving Cluster, which the caller closes. To limit bandwidth or cut a link, it first
 // executes the program again in a new network namespace.
 func StartCluster(ctx context.Context, options ClusterOptions) (_ *Cluster, err error) {
-	if err := options.validate(); err != nil {
+	if err := options.Validate(); err != nil {
 		return nil, err
 	}
 	if options.shapesTraffic() {
@@ -147,7 +141,7 @@ func StartCluster(ctx context.Context, options ClusterOptions) (_ *Cluster, err 
 	}
 	c := &Cluster{options: options}
 	c.Cluster, err = devcluster.Open(ctx, devcluster.Options{
-		Executable: septetPath, Directory: options.Directory, BasePort: options.BasePort, CertificateLifetime: cmp.Or(options.CertificateLifetime, 6*time.Hour),
+		Executable: septetPath, Directory: options.Directory, BasePort: options.BasePort, CertificateLifetime: 6 * time.Hour,
 		SiteSizes: siteSizes, GetReplicaCommand: c.getReplicaCommand, RelayCount: options.RelayCount, GetRelayCommand: c.getRelayCommand,
 	})
 	if err != nil {
@@ -169,69 +163,79 @@ func (c *Cluster) ListSettings(datacenter string) []string { return c.listSettin
 
 // listSettings takes the replicaNumber 0 for a relay or hosts.
 func (c *Cluster) listSettings(datacenter string, replicaNumber int) []string {
-	setting := delayVariable + "=" + (c.options.RoundTrip / 2).String()
+	var remoteAddresses []string
 	for _, member := range c.Genesis.Members {
 		if member.Datacenter != datacenter {
-			setting += " " + member.Address
+			remoteAddresses = append(remoteAddresses, member.Address)
 		}
 	}
 	for number := 1; number <= c.RelayCount; number++ {
 		if c.GetRelayDatacenter(number) != datacenter {
-			setting += " " + c.RelayAddress(number)
+			remoteAddresses = append(remoteAddresses, c.RelayAddress(number))
 		}
 	}
+	setting := FormatDelaySetting(c.options.RoundTrip, remoteAddresses)
 	if !c.options.shapesTraffic() {
 		return []string{setting}
 	}
 	return []string{setting, sourceVariable + "=" + getSourcePrefix(datacenter, replicaNumber)}
 }
 
-func (c *Cluster) wrapCommand(name string, settings []string, arguments ...string) []string {
-	if c.options.GetCommandPrefix != nil {
-		settings = append(settings, c.options.GetCommandPrefix(name)...)
-	}
-	return slices.Concat([]string{"env"}, settings, []string{c.options.Executable}, arguments)
-}
-
-// getReplicaCommand returns the command of a correct or lying replica with the delays of its site.
 func (c *Cluster) getReplicaCommand(number int, _ []string) []string {
-	name := devcluster.ReplicaName(number)
-	settings, configPath := c.listSettings(replicaDatacenters[number-1], number), c.Path(name, "replica.toml")
-	liarArguments := []string{"liar", "--config", configPath, "--clock-offset", c.ClockOffset.String()}
-	switch {
-	case c.options.hasLiars() && slices.Contains(c.options.FaultyReplicas, name):
-		accomplices := slices.DeleteFunc(slices.Clone(c.options.FaultyReplicas), func(other string) bool { return other == name })
-		return c.wrapCommand(name, settings, append(liarArguments, "--behaviour-file", c.Path(behaviourFile), "--accomplice", strings.Join(accomplices, ","))...)
-	case c.ClockOffset != 0:
-		return c.wrapCommand(name, settings, liarArguments...)
-	default:
-		return c.wrapCommand(name, settings, ReplicaCommand, configPath)
-	}
+	return slices.Concat([]string{"env"}, c.listSettings(ReplicaDatacenters[number-1], number), c.options.GetReplicaCommand(devcluster.ReplicaName(number), 0))
 }
 
-// getRelayCommand returns the command of a correct or lying relay with the delays of its site.
 func (c *Cluster) getRelayCommand(number int, command []string) []string {
-	arguments := append([]string{relayliar.Command}, command[2:]...)
-	if c.options.hasLyingRelays() && slices.Contains(c.options.listFaultyRelays(), number) {
-		arguments = append(arguments, "--behaviour-file", c.Path(relayBehaviourFile))
-	}
-	return c.wrapCommand(devcluster.RelayName(number), c.listSettings(c.GetRelayDatacenter(number), 0), arguments...)
+	return slices.Concat([]string{"env"}, c.listSettings(c.GetRelayDatacenter(number), 0), c.options.GetRelayCommand(number, command[2:]...))
 }
 
 // InjectFaults starts the faults of the options.
 func (c *Cluster) InjectFaults(ctx context.Context) error {
-	var replicas, relays []*devcluster.Process
-	for _, name := range c.options.FaultyReplicas {
-		replicas = append(replicas, c.Replica(devcluster.ReplicaNumber(name)))
-	}
-	for _, number := range c.options.listFaultyRelays() {
-		relays = append(relays, c.Relay(number))
-	}
-	err := injectFault(c.options.RelayFaults, relays, c.Path(relayBehaviourFile))
+	err := c.options.InjectProcessFaults(c.Replica, c.Relay)
 	if c.options.cutsLink() {
 		return errors.Join(err, runBatch(ctx, "tc", listCutCommands(c.Genesis.Members, [2]string(c.options.listFaultyDatacenters()))))
 	}
-	return errors.Join(err, injectFault(c.options.Faults, replicas, c.Path(behaviourFile)))
+	return err
+}
+
+// GetReplicaCommand returns the command of the correct or lying replica in the subdirectory name. It adds clockOffset to its wall clock.
+func (o *ClusterOptions) GetReplicaCommand(name string, clockOffset time.Duration) []string {
+	configPath := filepath.Join(o.Directory, name, "replica.toml")
+	liarCommand := []string{o.Executable, "liar", "--config", configPath, "--clock-offset", clockOffset.String()}
+	switch {
+	case o.hasLiars() && slices.Contains(o.FaultyReplicas, name):
+		accomplices := slices.DeleteFunc(slices.Clone(o.FaultyReplicas), func(other string) bool { return other == name })
+		return append(liarCommand, "--behaviour-file", filepath.Join(o.Directory, behaviourFile), "--accomplice", strings.Join(accomplices, ","))
+	case clockOffset != 0:
+		return liarCommand
+	default:
+		return []string{o.Executable, ReplicaCommand, configPath}
+	}
+}
+
+// GetRelayCommand returns the command of a correct or lying relay, with the flags of `septet relay`.
+func (o *ClusterOptions) GetRelayCommand(number int, flags ...string) []string {
+	command := append([]string{o.Executable, relayliar.Command}, flags...)
+	if o.hasLyingRelays() && slices.Contains(o.listFaultyRelays(), number) {
+		command = append(command, "--behaviour-file", filepath.Join(o.Directory, relayBehaviourFile))
+	}
+	return command
+}
+
+// InjectProcessFaults starts every fault but FaultCutLink. The functions take a number from 1, and return nil for a process of another machine.
+func (o *ClusterOptions) InjectProcessFaults(getReplica, getRelay func(number int) *devcluster.Process) error {
+	var replicas, relays []*devcluster.Process
+	for _, name := range o.FaultyReplicas {
+		replicas = append(replicas, getReplica(devcluster.ReplicaNumber(name)))
+	}
+	for _, number := range o.listFaultyRelays() {
+		relays = append(relays, getRelay(number))
+	}
+	err := injectFault(o.RelayFaults, relays, filepath.Join(o.Directory, relayBehaviourFile))
+	if o.cutsLink() {
+		return err
+	}
+	return errors.Join(err, injectFault(o.Faults, replicas, filepath.Join(o.Directory, behaviourFile)))
 }
 
 func injectFault(faults []string, processes []*devcluster.Process, behaviourPath string) error {
@@ -239,28 +243,18 @@ func injectFault(faults []string, processes []*devcluster.Process, behaviourPath
 		return disk.WritePath(behaviourPath, []byte(strings.Join(faults, ",")), 0o644)
 	}
 	for _, process := range processes {
-		if faults[0] == FaultKill {
+		switch {
+		case process == nil:
+		case faults[0] == FaultKill:
 			process.Kill()
-		} else {
+		default:
 			process.Pause()
 		}
 	}
 	return nil
 }
 
-// RepairFaults makes the liars honest, resumes each paused replica and relay, and starts each that is not running. A cut link stays.
-func (c *Cluster) RepairFaults() error {
-	err := errors.Join(os.RemoveAll(c.Path(behaviourFile)), os.RemoveAll(c.Path(relayBehaviourFile)))
-	repairAll := func(count int, getProcess func(int) *devcluster.Process, start func(int) (*devcluster.Process, error)) {
-		for number := 1; number <= count && err == nil; number++ {
-			if process := getProcess(number); process.Running() {
-				process.Resume()
-			} else {
-				_, err = start(number)
-			}
-		}
-	}
-	repairAll(devcluster.ReplicaCount, c.Replica, c.StartReplica)
-	repairAll(c.RelayCount, c.Relay, c.StartRelay)
-	return err
+// StopLies makes the lying replicas and relays honest.
+func (o *ClusterOptions) StopLies() error {
+	return errors.Join(os.RemoveAll(filepath.Join(o.Directory, behaviourFile)), os.RemoveAll(filepath.Join(o.Directory, relayBehaviourFile)))
 }

@@ -43,6 +43,11 @@ func LoadDialer() (transport.Dialer, error) {
 	}, nil
 }
 
+// FormatDelaySetting returns the NAME=value pair with which a process delays its connections to remoteAddresses.
+func FormatDelaySetting(roundTrip time.Duration, remoteAddresses []string) string {
+	return delayVariable + "=" + (roundTrip / 2).String() + " " + strings.Join(remoteAddresses, " ")
+}
+
 // An Emulation is the network as one process sees it.
 type Emulation struct {
 	delay           time.Duration
@@ -71,7 +76,7 @@ func (e *Emulation) DialFrom(ctx context.Context, source netip.Addr, network, ad
 	} else if source.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
 	}
-	if !slices.Contains(e.remoteAddresses, address) {
+	if e.delay == 0 || !slices.Contains(e.remoteAddresses, address) {
 		return dialer.DialContext(ctx, network, address)
 	}
 	if !isDatagram {
