@@ -2,7 +2,7 @@ package largefleet
 
 import (
 	"math"
-	"path/filepath"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +11,6 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/testing/fleet"
 	"github.com/lomafreight/septet/internal/testing/sites"
-	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -48,9 +47,6 @@ func TestChurnHasItsRatesAndHalfOfItsInstancesAreShortLived(t *testing.T) {
 	if share := shortCount / counts[startEvent]; share < 0.4 || share > 0.5 {
 		t.Errorf("%.2f of the new instances stop within a minute, expected 0.4 to 0.5", share)
 	}
-	if addedCount := len(p.instances) - testSize.InstanceCount; addedCount > countStarts([]phase{churn}) {
-		t.Errorf("%d instances were added, expected at most %d", addedCount, countStarts([]phase{churn}))
-	}
 	if largest, smallest := len(p.serviceInstances[0]), len(p.serviceInstances[len(p.serviceNames)-1]); largest < 100*smallest {
 		t.Errorf("services have %d to %d instances, expected a skew", smallest, largest)
 	}
@@ -70,34 +66,61 @@ func TestNoEventConcernsALostHost(t *testing.T) {
 	}
 }
 
-func openTestTable(t *testing.T, path string, origin time.Time) *table {
-	opened, err := openTable(path, testSize.InstanceCount, origin)
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { testutil.RequireNoError(t, opened.close()) })
-	return opened
-}
-
-func TestHeadOfOneMappingBoundsTheFreshnessOfAnother(t *testing.T) {
-	path, origin := filepath.Join(t.TempDir(), "table"), time.Now()
-	writer, reader := openTestTable(t, path, origin), openTestTable(t, path, origin)
-	writer.recordHead(origin.Add(time.Second), 70)
-	writer.recordHead(origin.Add(time.Second), 60)
-	deadline := origin.Add(time.Second + names.MaxStaleness)
-	if early, late := reader.getMinSize(deadline), reader.getMinSize(deadline.Add(sizeInterval)); early != 0 || late != 70 {
+func TestReceiptBoundsTheFreshnessOfLaterAnswers(t *testing.T) {
+	known, now := new(table), time.Now()
+	known.recordTree(now, schema.Tree{Size: 70})
+	known.recordTree(now, schema.Tree{Size: 60})
+	deadline := now.Add(names.MaxStaleness)
+	if early, late := known.getMinSize(deadline), known.getMinSize(deadline.Add(1)); early != 0 || late != 70 {
 		t.Errorf("least sizes are %d at the deadline and %d after it, expected 0 and 70", early, late)
 	}
 }
 
+func TestLateReceiptOfAStopExcusesOnlyAnAnswerAfterItsScheduledTime(t *testing.T) {
+	c, churn := newChecker(testSize, nil), definePhases(testSize.InstanceCount)["churn"]
+	events := c.addPhase(&churn)
+	stop := events[slices.IndexFunc(events, func(e event) bool { return e.kind == stopEvent && e.at > time.Second })]
+	c.rows[stop.instance].StartIndex = 10
+	answer := names.Answer{Record: &names.Record{Complete: true}, Head: &schema.Head{Tree: schema.Tree{Size: 20}}}
+	for elapsed, isRight := range map[time.Duration]bool{stop.at - 2*maxClockSkew: false, stop.at: true} {
+		if _, err := c.checkAnswer(int(c.instances[stop.instance].service), answer, 0, elapsed); (err == nil) != isRight {
+			t.Errorf("at %v an answer without the instance that stops at %v has the error %v", elapsed, stop.at, err)
+		}
+	}
+}
+
+func TestCheckAddressesDetectsWrongAnswersOfDNS(t *testing.T) {
+	c := newChecker(testSize, []phase{{Kind: enrolPhase}})
+	service := len(c.serviceNames) - 1
+	running, stopped := c.serviceInstances[service][0], c.serviceInstances[service][1]
+	c.rows[running], c.rows[stopped], c.instances[stopped].stopAt = row{StartIndex: 10}, row{StartIndex: 10, StopIndex: 20}, 1
+	both := []netip.Addr{getAddress(running).Addr(), getAddress(stopped).Addr()}
+	for name, test := range map[string]struct {
+		minSize       int64
+		addresses     []netip.Addr
+		expectedError string
+	}{
+		"before the starts":     {10, nil, ""},
+		"with a recent stop":    {20, both, ""},
+		"without a recent stop": {20, both[:1], ""},
+		"not removed":           {21, both, "removed"},
+		"missing":               {11, both[1:], "lacks"},
+		"unknown":               {10, []netip.Addr{netip.MustParseAddr("11.0.0.1")}, "not registered"},
+	} {
+		if _, err := c.checkAddresses(service, test.addresses, test.minSize, 0); (err == nil) != (test.expectedError == "") || !strings.Contains(fleet.DescribeFailure(err), test.expectedError) {
+			t.Errorf("%s: error is %v, expected %q", name, err, test.expectedError)
+		}
+	}
+}
+
 func TestCheckAnswerDetectsWrongAnswers(t *testing.T) {
-	c := newChecker(newPlan(testSize), openTestTable(t, filepath.Join(t.TempDir(), "table"), time.Now()))
+	c := newChecker(testSize, []phase{{Kind: enrolPhase}})
 	service := len(c.serviceNames) - 1
 	getEndpoint := func(instance int32) schema.Endpoint {
 		return schema.Endpoint{InstanceName: c.getName(instance), Address: getAddress(instance).String(), Datacenter: sites.Datacenters[getDatacenterIndex(c.instances[instance].host)]}
 	}
 	running, stopped := c.serviceInstances[service][0], c.serviceInstances[service][1]
-	c.rows[running].startIndex.Store(10)
-	c.rows[stopped].startIndex.Store(10)
-	c.rows[stopped].stopIndex.Store(20)
+	c.rows[running], c.rows[stopped], c.instances[stopped].stopAt = row{StartIndex: 10}, row{StartIndex: 10, StopIndex: 20}, 1
 	moved, renamed := getEndpoint(running), getEndpoint(running)
 	moved.Address, renamed.Instance = getAddress(stopped).String(), "x"+renamed.Instance[1:]
 	both := []schema.Endpoint{getEndpoint(running), getEndpoint(stopped)}
@@ -122,7 +145,7 @@ func TestCheckAnswerDetectsWrongAnswers(t *testing.T) {
 		"of another service": {size: 21, endpoints: []schema.Endpoint{both[0], getEndpoint(0)}, expectedError: "not registered"},
 	} {
 		head := &schema.Head{Tree: schema.Tree{Size: test.size}}
-		_, err := c.checkAnswer(service, names.Answer{Record: &names.Record{Endpoints: test.endpoints, Complete: !test.isSubset}, Head: head}, 10)
+		_, err := c.checkAnswer(service, names.Answer{Record: &names.Record{Endpoints: test.endpoints, Complete: !test.isSubset}, Head: head}, 10, 0)
 		if (err == nil) != (test.expectedError == "") || !strings.Contains(fleet.DescribeFailure(err), test.expectedError) {
 			t.Errorf("%s: error is %v, expected %q", name, err, test.expectedError)
 		}
@@ -131,7 +154,7 @@ func TestCheckAnswerDetectsWrongAnswers(t *testing.T) {
 
 func TestReportDiscardsAPhaseWhoseGeneratorLagged(t *testing.T) {
 	for lag, expected := range map[time.Duration]string{maxLag / 2: "=> H1 met\n", 2 * maxLag: "=> DISCARDED: the generator lagged\n"} {
-		r := &report{Options: new(Options), phase: definePhases(1)["churn"], usage: usage{replicas: roleUsage{times: []time.Duration{0}}}}
+		r := &report{Options: new(Options), phase: definePhases(1)["churn"]}
 		r.Requests = []fleet.Outcome{{Ended: 100 * time.Millisecond}}
 		r.Lag.Record(lag)
 		r.summarize()
@@ -142,14 +165,37 @@ func TestReportDiscardsAPhaseWhoseGeneratorLagged(t *testing.T) {
 	}
 }
 
+const testLayout = "127.0.0.1 coordinator # r1\n\n127.0.0.2 r1 r2 r3 r4 r5 r6 r7 shard0 shard1 shard2\n"
+
+func FuzzParseLayout(f *testing.F) {
+	f.Add(testLayout)
+	f.Fuzz(func(t *testing.T, text string) {
+		for line := range strings.Lines(text) { // A name would be looked up in DNS.
+			if fields := strings.Fields(line); len(fields) > 0 && fields[0] != "127.0.0.1" && fields[0] != "127.0.0.2" {
+				return
+			}
+		}
+		if parsed, err := parseLayout(t.Context(), text, 1); err == nil && slices.ContainsFunc(parsed.roles, func(r role) bool { return !r.address.IsValid() }) {
+			t.Errorf("layout %q has a role without an address", text)
+		}
+	})
+}
+
 func TestOptionsRefuseBadInput(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"--hosts is 2":         {Size: Size{HostCount: 2, InstanceCount: 100}},
-		"--instances is 500":   {Size: Size{HostCount: 1000, InstanceCount: 500}},
-		"--shards is 4":        {Size: Size{HostCount: 10, InstanceCount: 100, ShardCount: 4}},
-		`phase is "faulty-o`:   {Size: testSize, Phases: []string{"faulty-overload"}},
-		"follows region-loss":  {Size: testSize, Phases: []string{"region-loss", "churn"}},
-		"with --dedicated-rel": {Size: testSize, HasDedicatedRelay: true},
+		"--hosts is 2":           {Size: Size{HostCount: 2, InstanceCount: 100}},
+		"--instances is 500":     {Size: Size{HostCount: 1000, InstanceCount: 500}},
+		"--shards is 4":          {Size: Size{HostCount: 10, InstanceCount: 100, ShardCount: 4}},
+		`phase is "faulty-o`:     {Size: testSize, Phases: []string{"faulty-overload"}},
+		"follows region-loss":    {Size: testSize, Phases: []string{"region-loss", "churn"}},
+		"with --dedicated-rel":   {Size: testSize, HasDedicatedRelay: true},
+		"cold-restart first":     {Size: testSize, IsResumed: true, Phases: []string{"churn"}},
+		"--agents is 1":          {Size: Size{HostCount: 10, InstanceCount: 100, AgentCount: 1}, Phases: []string{"cold-restart"}},
+		"r7 is on no machine":    {Size: testSize, Layout: strings.Replace(testLayout, "r7", "", 1)},
+		"relay1 is on no":        {Size: testSize, Layout: testLayout + "127.0.0.3 relay2"},
+		"r1 is on 127.0.0.2 and": {Size: testSize, Layout: testLayout + "127.0.0.3 r1"},
+		"[r8] are unknown":       {Size: testSize, Layout: testLayout + "127.0.0.3 r8"},
+		`--machine is "other"`:   {Size: testSize, Layout: testLayout, MachineName: "other"},
 	} {
 		if err := Run(t.Context(), options); !strings.Contains(fleet.DescribeFailure(err), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)

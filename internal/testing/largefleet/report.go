@@ -211,7 +211,7 @@ func (r *report) writeMachines(w io.Writer) {
 	var parts []string
 	for _, kind := range []roleKind{replicaRole, relayRole, shardRole} {
 		if u := r.usage.summarize(kind); len(r.usage) > 1 && u.count > 0 {
-			parts = append(parts, fmt.Sprintf("%s %.0f%% busy (process %.2f cores) %.1f MB/s %.0f packets/s, all send %.0f MB/s", kind, 100*u.maxBusyShare, u.maxCores, u.maxTraffic/1e6, u.maxPacketRate, u.traffic/1e6))
+			parts = append(parts, fmt.Sprintf("%s %.0f%% busy (process %.2f cores) %.0f%% stolen %.1f MB/s %.0f packets/s, all send %.0f MB/s", kind, 100*u.maxBusyShare, u.maxCores, 100*u.maxStolenShare, u.maxTraffic/1e6, u.maxPacketRate, u.traffic/1e6))
 		}
 	}
 	if len(parts) > 0 {

@@ -47,8 +47,8 @@ type machineUsage struct {
 
 // machineCounters count for a whole machine. The traffic is that of the interface which has its address.
 type machineCounters struct {
-	// BusyTime includes the time that a hypervisor has withheld.
-	BusyTime                              time.Duration
+	// StolenTime is what a hypervisor has withheld.
+	BusyTime, StolenTime                  time.Duration
 	ReceivedBytes, SentBytes, PacketCount int64
 }
 
@@ -63,7 +63,7 @@ type roleUsage struct {
 	residentBytes, peakBytes int64
 	maxSocketCount           int
 	// The rest is the maximum of their machines. maxTraffic counts bytes a second in one direction, and maxPacketRate both.
-	maxBusyShare, maxTraffic, maxPacketRate float64
+	maxBusyShare, maxStolenShare, maxTraffic, maxPacketRate float64
 	// traffic is the sum of the bytes a second that their machines send.
 	traffic float64
 }
@@ -80,6 +80,7 @@ func (u usage) summarize(kind roleKind) (sum roleUsage) {
 		}
 		if sum.count > previousCount {
 			sum.maxBusyShare = max(sum.maxBusyShare, m.Counters.BusyTime.Seconds()/seconds/float64(m.CoreCount))
+			sum.maxStolenShare = max(sum.maxStolenShare, m.Counters.StolenTime.Seconds()/seconds/float64(m.CoreCount))
 			sum.maxTraffic, sum.maxPacketRate = max(sum.maxTraffic, float64(max(m.Counters.ReceivedBytes, m.Counters.SentBytes))/seconds), max(sum.maxPacketRate, float64(m.Counters.PacketCount)/seconds)
 			sum.traffic += float64(m.Counters.SentBytes) / seconds
 		}
@@ -122,7 +123,7 @@ func (m *machine) measureUsage(ctx context.Context, current *phase, start time.T
 		}
 		now := readMachineCounters(interfaceName)
 		return &machineUsage{m.MachineName, time.Since(start), slices.Clone(processes), runtime.NumCPU(), machineCounters{
-			now.BusyTime - first.BusyTime, now.ReceivedBytes - first.ReceivedBytes, now.SentBytes - first.SentBytes, now.PacketCount - first.PacketCount,
+			now.BusyTime - first.BusyTime, now.StolenTime - first.StolenTime, now.ReceivedBytes - first.ReceivedBytes, now.SentBytes - first.SentBytes, now.PacketCount - first.PacketCount,
 		}}
 	}
 	takeSample(false)
@@ -169,7 +170,7 @@ func findInterface(address netip.Addr) string {
 
 func readMachineCounters(interfaceName string) (counters machineCounters) {
 	var label string
-	var user, nice, system, idle, waiting, interrupts, softInterrupts, stolen time.Duration
+	var user, nice, system, idle, waiting, interrupts, softInterrupts, stolen int64
 	text, _ := os.ReadFile("/proc/stat") // Each counter stays 0 if it cannot be read.
 	_, _ = fmt.Sscan(string(text), &label, &user, &nice, &system, &idle, &waiting, &interrupts, &softInterrupts, &stolen)
 	readCounter := func(name string) (count int64) {
@@ -177,7 +178,7 @@ func readMachineCounters(interfaceName string) (counters machineCounters) {
 		_, _ = fmt.Sscan(string(text), &count)
 		return count
 	}
-	return machineCounters{(user + nice + system + interrupts + softInterrupts + stolen) * clockTick, readCounter("rx_bytes"), readCounter("tx_bytes"), readCounter("rx_packets") + readCounter("tx_packets")}
+	return machineCounters{time.Duration(user+nice+system+interrupts+softInterrupts) * clockTick, time.Duration(stolen) * clockTick, readCounter("rx_bytes"), readCounter("tx_bytes"), readCounter("rx_packets") + readCounter("tx_packets")}
 }
 
 // readProcessFile returns nothing for a process that has exited.
