@@ -272,6 +272,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Writes stopped after unequal clocks stepped back](consensus/clocks-step-back-stops-writes.md)
 - [The limit on costly refusals changed execution without a state version](consensus/costly-limit-without-state-version.md)
 - [A `max_clock_skew` below the real skew prevented its own reversal](consensus/k4-clock-skew-blocks-its-reversal.md)
+- [Repeated calls for one request stopped the event loop, and hid or refused other callers](consensus/duplicate-calls.md)
 - [A faulty leader or a view change replaced a batch that only logs held](consensus/leader-replaces-executed-batch.md)
 - [A lying leader made every issuance time out, and was not replaced](consensus/liars-costly-batches.md)
 - [A lying leader added about 1,000 empty batches a second to the log](consensus/liars-empty-batches.md)

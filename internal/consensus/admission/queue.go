@@ -47,9 +47,11 @@ type Queue[T any] struct {
 	runOwner  *accountQueue[T]
 	runLength int
 	// eventCount numbers the arrivals and the turns.
-	eventCount                                 uint64
-	queuedCount, throttledCount, inFlightCount int
-	interactive                                recentAccounts
+	eventCount                 uint64
+	queuedCount, inFlightCount int
+	// valueCount and throttledCount omit duplicates.
+	valueCount, throttledCount int
+	interactive                recentAccounts
 
 	// shared is nil unless the Queue is a part of that. Relay is then empty, or bounds inFlightCount by relayLimit.
 	shared     *SharedQueue[T]
@@ -61,12 +63,12 @@ type Queue[T any] struct {
 type Ticket[T any] struct {
 	Value T
 
-	owner              *accountQueue[T]
-	priority           schema.Priority
-	isInFlight         bool
-	deadline, position time.Duration
-	arrival            uint64
-	heapIndex          int
+	owner                   *accountQueue[T]
+	priority                schema.Priority
+	isInFlight, isDuplicate bool
+	deadline, position      time.Duration
+	arrival                 uint64
+	heapIndex               int
 }
 
 // An accountQueue exists while its account has tickets.
@@ -75,7 +77,9 @@ type accountQueue[T any] struct {
 	account              Account
 	queued               fairshare.Heap[*Ticket[T]]
 	inFlightCount, limit int
-	lastTurn             uint64
+	// duplicateCount is that among the queued tickets.
+	duplicateCount int
+	lastTurn       uint64
 	// isBulk is set once the account has had more than initialAccountLimit tickets.
 	isBulk bool
 	// isYielding is set while interactive accounts bound its limit.
@@ -100,13 +104,13 @@ type accountRank[T any] struct {
 }
 
 // Len returns the number of queued values.
-func (q *Queue[T]) Len() int { return q.queuedCount }
+func (q *Queue[T]) Len() int { return q.valueCount }
 
 // CountThrottled returns how many queued values belong to accounts whose recent values were mostly wasted,
 // or that yield to interactive accounts.
 func (q *Queue[T]) CountThrottled() int {
 	if q.relay != "" && q.relayLimit < initialRelayLimit {
-		return q.queuedCount
+		return q.valueCount
 	}
 	return q.throttledCount
 }
@@ -175,7 +179,7 @@ func (q *Queue[T]) popFrom(owner *accountQueue[T]) *Ticket[T] {
 	q.eventCount++
 	ticket := owner.queued[0]
 	owner.applyChange(func() {
-		heap.Pop(&owner.queued)
+		owner.removeTicket(ticket)
 		ticket.isInFlight, owner.lastTurn = true, q.eventCount
 		owner.inFlightCount++
 		owner.setNewestFirstCount(max(owner.newestFirstCount-1, 0))
@@ -226,7 +230,7 @@ func (t *Ticket[T]) Release(isUseful bool) {
 	owner.applyChange(func() {
 		switch {
 		case !t.isInFlight:
-			heap.Remove(&owner.queued, t.heapIndex)
+			owner.removeTicket(t)
 		case isUseful:
 			maxLimit := owner.getMaxLimit()
 			owner.inFlightCount, owner.limit, owner.isYielding = owner.inFlightCount-1, min(owner.limit+limitStep, maxLimit), maxLimit < maxAccountLimit
@@ -251,6 +255,17 @@ func (t *Ticket[T]) Abandon() {
 		owner.applyChange(func() { owner.setNewestFirstCount(len(owner.queued)) })
 	}
 	t.Release(false)
+}
+
+// MarkDuplicate says of a queued Ticket that another one has the same value, which Len and CountThrottled must count once.
+func (t *Ticket[T]) MarkDuplicate() {
+	t.owner.applyChange(func() { t.isDuplicate, t.owner.duplicateCount = true, t.owner.duplicateCount+1 })
+}
+
+func (a *accountQueue[T]) removeTicket(ticket *Ticket[T]) {
+	if heap.Remove(&a.queued, ticket.heapIndex); ticket.isDuplicate {
+		a.duplicateCount--
+	}
 }
 
 func (a *accountQueue[T]) setNewestFirstCount(count int) {
@@ -292,8 +307,9 @@ func (a *accountQueue[T]) applyChange(change func()) {
 func (a *accountQueue[T]) addToCounts(sign int) {
 	a.queue.queuedCount += sign * len(a.queued)
 	a.queue.inFlightCount += sign * a.inFlightCount
-	if a.limit < initialAccountLimit || a.isYielding {
-		a.queue.throttledCount += sign * len(a.queued)
+	valueCount := sign * (len(a.queued) - a.duplicateCount)
+	if a.queue.valueCount += valueCount; a.limit < initialAccountLimit || a.isYielding {
+		a.queue.throttledCount += valueCount
 	}
 }
 

@@ -1,7 +1,6 @@
 package ingress
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
@@ -94,34 +93,37 @@ func (f *Frontend) reserveBacklog(payer admission.Payer, encoded []byte) *schema
 }
 
 // chargeAuthor moves the unenrolled waiters of a valid, new request to an account of its author, so that
-// a host that connects anonymously delays no enrolment.
-func (f *Frontend) chargeAuthor(s *submission) *schema.Refusal {
-	view := f.Executor.GetView()
-	for _, unenrolled := range s.waiters {
-		if unenrolled.payer.Account != unenrolledAccount {
-			continue
+// a host that connects anonymously delays no enrolment. It refuses the request only if no waiter has room.
+func (f *Frontend) chargeAuthor(s *submission) (refusal *schema.Refusal) {
+	view, isCharged := f.Executor.GetView(), false
+	for _, w := range s.waiters {
+		if w.payer.Account == unenrolledAccount {
+			if _, isLogged := view.FindRequest(&s.Verified); isLogged {
+				return nil
+			}
+			payer := admission.Payer{Relay: w.payer.Relay, Account: "unenrolled keys of " + GetAccount(view, s.Verified.Author)}
+			if refusal = f.reserveBacklog(payer, s.Encoded); refusal != nil {
+				continue
+			}
+			f.backlog.release(w.payer, getBacklogCharge(unenrolledAccount, s.Encoded))
+			w.payer = payer
 		}
-		if _, isLogged := view.FindRequest(&s.Verified); isLogged {
-			return nil
-		}
-		payer := admission.Payer{Relay: unenrolled.payer.Relay, Account: "unenrolled keys of " + GetAccount(view, s.Verified.Author)}
-		refusal := f.reserveBacklog(payer, s.Encoded)
-		if refusal != nil {
-			return refusal
-		}
-		f.backlog.release(unenrolled.payer, getBacklogCharge(unenrolledAccount, s.Encoded))
-		unenrolled.payer = payer
+		isCharged = true
 	}
-	return nil
+	if isCharged {
+		return nil
+	}
+	return refusal
 }
 
-// pushTicket adds s to its queue under payer. It has a ticket for each waiter's payer, so that nobody
+// pushTicket adds s to its queue under payer. It has a ticket for each waiter, so that nobody
 // can delay a request by submitting it first, behind a backlog of their own.
 func (s *submission) pushTicket(payer admission.Payer) {
-	if slices.ContainsFunc(s.tickets, func(ticket *admission.Ticket[*submission]) bool { return ticket.GetPayer() == payer }) {
-		return
+	ticket := s.queue.Push(s, payer, s.priority, s.deadline, s.position)
+	if len(s.tickets) > 0 {
+		ticket.MarkDuplicate()
 	}
-	s.tickets = append(s.tickets, s.queue.Push(s, payer, s.priority, s.deadline, s.position))
+	s.tickets = append(s.tickets, ticket)
 }
 
 // popSubmission returns the next submission of queue, with only the ticket that is in flight, or nil.
@@ -161,9 +163,7 @@ func (f *Frontend) releaseTickets(s *submission, isUseful bool) {
 }
 
 // isAbandoned reports whether every call for s is cancelled.
-func (s *submission) isAbandoned() bool {
-	return !slices.ContainsFunc(s.waiters, func(w *waiter) bool { return !w.isCancelled })
-}
+func (s *submission) isAbandoned() bool { return s.awaitedCount == 0 }
 
 // isDroppable reports whether a submission that has its order, and has not been forwarded, is no longer needed. A removal or a
 // control request still is, since its caller may have gone because it is shutting down.

@@ -37,6 +37,7 @@ func (c *Client) Cancel(id uint64) {
 	if w := c.awaited[id]; w != nil {
 		delete(c.awaited, id)
 		w.isCancelled = true
+		w.submission.awaitedCount--
 		if s := w.submission; s.queue == &c.frontend.queue && s.isDroppable() {
 			c.frontend.dropSubmission(s)
 		}

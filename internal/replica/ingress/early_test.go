@@ -23,7 +23,7 @@ func TestStalledRequestsAreSignedEarlyOnlyAtALightLoad(t *testing.T) {
 		f.frontend.Signer = counter
 		batch := &ordering.Batch{Slot: f.frontend.Executor.GetSlot() + 1}
 		for number := range requestCount {
-			s := f.frontend.addWaiter([]byte{byte(number)}, &waiter{})
+			s := f.frontend.addSubmission(nil, schema.Hash{byte(number)}, &waiter{})
 			s.inWindow, s.Verified.Request = true, &schema.Request{Operation: new(schema.Issue)}
 			batch.Digests = append(batch.Digests, s.Digest)
 		}

@@ -135,6 +135,9 @@ func (f *Frontend) CountUnanswered() int { return len(f.submissions) }
 type submission struct {
 	ordering.Request
 	waiters []*waiter
+	// awaitedCount waiters are not cancelled. duplicateCounts counts all calls after the first, and is nil without any.
+	awaitedCount    int
+	duplicateCounts map[duplicateSource]int
 	// admitted is set once Verified is valid.
 	admitted bool
 	// The order is valid from wasQueued on. Until admitted it is only what the request claims.
@@ -174,44 +177,53 @@ type waiter struct {
 
 // submitRequest takes a client's request, and refuses it at once if its share of the backlog is full.
 func (f *Frontend) submitRequest(encoded []byte, from *waiter) *schema.Refusal {
-	refusal := f.reserveBacklog(from.payer, encoded)
-	if refusal != nil {
+	digest := sha256.Sum256(encoded)
+	existing := f.submissions[digest]
+	if refusal := f.reserveBacklog(from.payer, encoded); refusal != nil {
 		return refusal
 	}
-	if added := f.addWaiter(encoded, from); added != nil {
+	switch {
+	case existing == nil:
+		added := f.addSubmission(encoded, digest, from)
 		added.queue = &f.arrivals
 		added.pushTicket(from.payer)
 		f.admitting.Request(f.Scheduler, f.startAdmission)
+	case existing.countDuplicate(from):
+		f.joinSubmission(existing, from)
+	default:
+		f.backlog.release(from.payer, getBacklogCharge(from.payer.Account, encoded))
+		return protocol.MarkForwarded(protocol.RefuseFor(time.Second, schema.Overloaded, "%s has the request, and %d further calls for it from the same share", f.Name, maxDuplicates))
 	}
 	return nil
 }
 
 // SubmitOwn takes one of the replica's own requests, ahead of all queues.
 func (f *Frontend) SubmitOwn(encoded []byte, reply func(protocol.Message)) {
-	if added := f.addWaiter(encoded, &waiter{reply: reply}); added != nil {
-		f.checkSubmissions([]*submission{added}, func() {})
+	digest, own := sha256.Sum256(encoded), &waiter{reply: reply}
+	if existing := f.submissions[digest]; existing != nil {
+		f.joinSubmission(existing, own)
+	} else {
+		f.checkSubmissions([]*submission{f.addSubmission(encoded, digest, own)}, func() {})
 	}
 }
 
-// addWaiter returns a new submission, or nil if the waiter has joined an existing one.
-func (f *Frontend) addWaiter(encoded []byte, from *waiter) *submission {
-	digest := sha256.Sum256(encoded)
-	if existing := f.submissions[digest]; existing != nil {
-		existing.waiters, from.submission = append(existing.waiters, from), existing
-		if existing.queue != nil {
-			existing.pushTicket(from.payer)
-			f.admitting.Request(f.Scheduler, f.startAdmission)
-			f.forwarding.Request(f.Scheduler, f.fillWindow)
-		}
-		return nil
+func (f *Frontend) joinSubmission(s *submission, from *waiter) {
+	s.waiters, from.submission = append(s.waiters, from), s
+	if s.awaitedCount++; s.queue != nil {
+		s.pushTicket(from.payer)
+		f.admitting.Request(f.Scheduler, f.startAdmission)
+		f.forwarding.Request(f.Scheduler, f.fillWindow)
 	}
+}
+
+func (f *Frontend) addSubmission(encoded []byte, digest schema.Hash, from *waiter) *submission {
 	if len(f.submissions) == 0 {
 		f.submissions = map[schema.Hash]*submission{} // releases the buckets of a past storm
 	}
 	if len(f.submissions) == f.rsaBacklog.total.GetTotal() {
 		f.estimator.resume(f.Scheduler.Now())
 	}
-	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, priority: schema.PriorityService, arrivedAt: f.Scheduler.Now()}
+	added := &submission{Request: ordering.Request{Encoded: encoded, Digest: digest}, waiters: []*waiter{from}, awaitedCount: 1, priority: schema.PriorityService, arrivedAt: f.Scheduler.Now()}
 	f.submissions[digest], from.submission = added, added
 	return added
 }

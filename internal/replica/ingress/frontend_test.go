@@ -48,6 +48,7 @@ func (f *fixture) initFrontend() {
 	f.frontend.Init(Config{
 		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
 		GetRoundTrip: func() time.Duration { return f.roundTrip },
+		OnRefused:    func(string, schema.Operation, *schema.Refusal) {},
 		CheckQuorum:  checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
 	})
 }

@@ -1,0 +1,41 @@
+package ingress
+
+import (
+	"bytes"
+
+	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/schema"
+)
+
+// All calls for one request take one turn, but each costs a reply, and a relayed one a signature if it is refused.
+// So each source may add maxDuplicates calls to a submission. See journal/relay-shares.md.
+const maxDuplicates = 8
+
+// A duplicateSource is the share of an account or of a relay, or else one connection of an unenrolled key. Within
+// a relay's share, the request's author is a source of its own, which the relay's other hosts cannot use up.
+type duplicateSource struct {
+	share      admission.Payer
+	connection *Client
+	isAuthor   bool
+}
+
+func (w *waiter) getDuplicateSource(encoded []byte) duplicateSource {
+	source := duplicateSource{share: getShare(w.payer), isAuthor: bytes.HasPrefix(encoded, append([]byte{schema.FormatVersion}, w.key[:]...))}
+	if source.share.Account == unenrolledAccount {
+		source.connection = w.client
+	}
+	return source
+}
+
+// countDuplicate reports whether the source of w may add another call to s. A cancelled call keeps counting.
+func (s *submission) countDuplicate(w *waiter) bool {
+	source := w.getDuplicateSource(s.Encoded)
+	if s.duplicateCounts[source] == maxDuplicates {
+		return false
+	}
+	if s.duplicateCounts == nil {
+		s.duplicateCounts = map[duplicateSource]int{}
+	}
+	s.duplicateCounts[source]++
+	return true
+}
