@@ -16,14 +16,14 @@ const (
 	// Every cached name lengthens every delta. A reduced sync keeps one name in reductionFactor, and all that
 	// were used within minIdleTime.
 	reductionFactor, minIdleTime = 4, maxRefreshInterval
-	// minLargeReplyLength is the length from which a reply can be why a sync is slow.
-	minLargeReplyLength           = 4 << 10
-	maxCachedNames, maxAddedNames = MaxSelectors - 1, MaxChanges - 1
+	// A sync is slow above minSlowLatency, and its reply can be the cause above minLargeReplyLength.
+	minSlowLatency, minLargeReplyLength = maxRefreshInterval / 2, 4 << 10
+	maxCachedNames, maxAddedNames       = MaxSelectors - 1, MaxChanges - 1
 )
 
 // isLinkTooSlow reports whether the host's link needs so long for reply that only fewer names keep the resolver fresh.
 func (e *exchange) isLinkTooSlow(reply *update, latency time.Duration) bool {
-	return reply.refreshInterval <= busyRelayInterval && latency > maxRefreshInterval/2 && reply.replyLength > minLargeReplyLength &&
+	return reply.refreshInterval < minDelayedInterval && latency > minSlowLatency && reply.replyLength > minLargeReplyLength &&
 		len(e.added) < len(e.base.subscribed)
 }
 

@@ -93,11 +93,7 @@ func (r *Resolver) startExchange() {
 		// Freshness comes first, so a refresh does not wait long for misses.
 		r.afterInExchange(max(r.refreshAt-now, RefreshInterval), func(*exchange) { r.finishExchange(nil) })
 	}
-	if r.shouldTryRelays(e) {
-		r.callRelays(e)
-	} else {
-		r.leaveRelays(e)
-	}
+	r.startAtPreferredTier(e)
 }
 
 // callReplicas reaches f+1 replicas in half of the time to the deadline.
@@ -117,7 +113,7 @@ func (r *Resolver) callReplicas(e *exchange) {
 	interval := max(timeLeft/2/time.Duration(call.maxAttempts), minHedgeInterval)
 	switch {
 	case e.isForRelay && e.base.head != nil: // It must pass f replicas before its resolvers hedge.
-		call.hedgeInterval = min(interval, max(2*r.lastLatency, minHedgeInterval))
+		call.hedgeInterval = min(interval, max(min(2*r.lastLatency, r.maxRelayHedgeInterval), minHedgeInterval))
 	case e.nonce == nil && e.base.fill == nil || e.base.head == nil && !e.mirror: // A lookup waits, and a hedge is small.
 		call.hedgeInterval = minHedgeInterval
 	case e.hasTriedRelays:
@@ -249,7 +245,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	r.sessionServer, r.correctLatency = winner.server, e.boundCorrectLatency(r.config.Cluster.Chain().Latest().MaxFaulty(), now)
 	winner.finish(nil)
 	r.updateRelayChoice(e, winner)
-	r.lastLatency = now - winner.startedAt
+	r.lastLatency, r.maxRelayHedgeInterval = now-winner.startedAt, boundRelayHedgeInterval(e.base, verified.view)
 	if verified.view.fill != nil {
 		r.continueFill(verified)
 		return

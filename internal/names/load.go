@@ -17,6 +17,8 @@ const (
 	// From minBusyResolverCount resolvers on, a relay asks for busyRelayInterval. That saves it a fifth of its work, and
 	// leaves 400 ms of the 1.5 s in which a change should reach every host. See journal/sync-roofline.md.
 	minBusyResolverCount, busyRelayInterval = 1000, 1100 * time.Millisecond
+	// An interval from minDelayedInterval on tells the resolver that the server has delayed the reply.
+	minDelayedInterval = busyRelayInterval + cohortInterval
 )
 
 var errSaturated = protocol.RefuseFor(maxRefreshInterval, schema.Overloaded, "server is saturated, and takes no further resolver")
@@ -62,5 +64,8 @@ func (s *Server) paceBatch(batch []*pendingSync) {
 	for _, pending := range batch {
 		s.stats.RefreshInterval = s.chooseInterval(now - pending.settledAt)
 		pending.interval = min(s.stats.RefreshInterval+pending.phaseShift, maxRefreshInterval)
+		if now-pending.admittedAt > minSlowLatency/2 { // The resolver must not blame its link for a slow round.
+			pending.interval = max(pending.interval, minDelayedInterval)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/schema"
@@ -106,6 +107,26 @@ func TestLargeDeltasShareRounds(t *testing.T) {
 	// Each cohort of 100 ms has exactly one round, which the two resolvers that fall into it share.
 	if after := f.Replicas[0].Server.Stats(); after.Rounds-before.Rounds != 40 || after.Syncs-before.Syncs != 80 {
 		t.Errorf("%d syncs took %d rounds in 4 s, expected 80 in 40", after.Syncs-before.Syncs, after.Rounds-before.Rounds)
+	}
+}
+
+func TestMissesKeepTheHeadAtALoadedServer(t *testing.T) {
+	for name, addLoad := range map[string]func(*fixture){
+		"congested link": func(f *fixture) { f.Replicas[0].IsCongested = true },
+		"burst of misses": func(f *fixture) {
+			for range 300 {
+				request := &names.SyncRequest{Held: new(names.HeldSelection)}
+				f.Replicas[0].Server.NewSession().HandleSync(wire.Marshal(request), func([]byte, *schema.Refusal) {})
+			}
+		},
+	} {
+		f := newFixture(t, names.ResolverConfig{})
+		head := f.requireCurrent("db").Head
+		f.Commit(namestest.MakeEndpoints("other", 1)...)
+		addLoad(f)
+		if answer := f.requireCurrent("web"); answer.Head != head || f.Log.Head.Size == head.Size {
+			t.Errorf("%s: answer has a head of size %d, expected the resolver's %d, below the latest %d", name, answer.Head.Size, head.Size, f.Log.Head.Size)
+		}
 	}
 }
 

@@ -50,13 +50,32 @@ func (r *Resolver) shouldTryRelays(e *exchange) bool {
 // SetRelays replaces ResolverConfig.Relays from the next sync on.
 func (r *Resolver) SetRelays(relays Tier) { r.config.Relays = relays }
 
-func (r *Resolver) callRelays(e *exchange) {
-	delay := max(e.deadline-e.startedAt-fallbackReserve, minHedgeInterval)
-	if e.nonce != nil && e.base.getTTL(e.startedAt) == 0 { // Lookups already wait, so both tiers share replyTimeout.
+// startAtPreferredTier calls the relays or the replicas, and the other tier too if the first leaves it only fallbackReserve.
+func (r *Resolver) startAtPreferredTier(e *exchange) {
+	delay, isStale := max(e.deadline-e.startedAt-fallbackReserve, minHedgeInterval), e.nonce != nil && e.base.getTTL(e.startedAt) == 0
+	if isStale { // Lookups already wait, so both tiers share replyTimeout.
 		delay = replyTimeout - fallbackReserve
+	}
+	if !r.shouldTryRelays(e) {
+		if e.nonce != nil && r.config.Relays != nil { // The replicas cannot serve every host that has left its relays.
+			r.afterInExchange(delay, func(e *exchange) { r.callRelays(e, fallbackReserve) })
+		}
+		r.leaveRelays(e)
+		return
+	}
+	if isStale {
 		r.afterInExchange(replyTimeout, func(e *exchange) {
 			r.refuseLookups(e, fmt.Errorf("no valid reply from the relays or the replicas within %v", replyTimeout))
 		})
+	}
+	r.callRelays(e, delay)
+	r.afterInExchange(delay, r.leaveRelays)
+}
+
+// callRelays reaches maxRelayAttempts relays within duration.
+func (r *Resolver) callRelays(e *exchange, duration time.Duration) {
+	if r.config.Relays == nil {
+		return
 	}
 	e.hasTriedRelays = true
 	call := syncCall{
@@ -67,9 +86,8 @@ func (r *Resolver) callRelays(e *exchange) {
 			r.sendRequest(e, a, a.server != r.sessionServer)
 		},
 	}
-	r.scheduleHedges(&call, delay/maxRelayAttempts, delay*3/4)
+	r.scheduleHedges(&call, duration/maxRelayAttempts, duration*3/4)
 	e.cancels = append(e.cancels, r.config.Relays.startCall(call))
-	r.afterInExchange(delay, r.leaveRelays)
 }
 
 func (r *Resolver) handleRelayFailure(e *exchange, err error) {
@@ -90,6 +108,7 @@ func (r *Resolver) leaveRelays(e *exchange) {
 	switch {
 	case r.exchange != e:
 	case e.hasTriedRelays && e.failureCount == 0 && e.startedAt < r.relays.replicaRetryAt: // They refuse once their own sync has failed.
+		r.afterInExchange(r.relays.replicaRetryAt-r.config.Scheduler.Now(), r.callReplicas)
 	case isCovered && !e.hasTriedReplicas && e.startedAt < r.relays.replicaRetryAt:
 		e.cause = r.relays.outageCause
 		r.failExchange(e, errors.New("the relays have refused the sync"))
@@ -102,7 +121,7 @@ func (r *Resolver) leaveRelays(e *exchange) {
 func (r *Resolver) resetRelayChoice(e *exchange) {
 	choice, now := &r.relays, r.config.Scheduler.Now()
 	choice.isCurrent, choice.failingSince, choice.retryAt = false, 0, 0
-	if e.claimsOutage && e.hasTriedReplicas {
+	if e.claimsOutage && e.hasTriedReplicas && e.nonce != nil {
 		choice.outageStart, choice.outageCause = cmp.Or(choice.outageStart, now), e.cause
 		choice.replicaRetryAt = now + r.drawRelayBackoff(now-choice.outageStart)
 	}

@@ -94,6 +94,8 @@ type Resolver struct {
 	correctLatency time.Duration
 	// lastLatency is that of the attempt that completed the last sync.
 	lastLatency time.Duration
+	// maxRelayHedgeInterval is the result of boundRelayHedgeInterval for the last sync.
+	maxRelayHedgeInterval time.Duration
 	// statedQueueDelay is by how much the server has lengthened the last interval.
 	statedQueueDelay time.Duration
 	// mustReduce is set if the last sync was large and slow, although the server had no queue.

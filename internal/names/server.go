@@ -96,13 +96,13 @@ type Server struct {
 // A pendingSync is an accepted request that has no reply yet.
 type pendingSync struct {
 	SyncOptions
-	session     *Session
-	callback    func([]byte, *schema.Refusal)
-	nonce       *schema.Hash
-	deadline    time.Duration
-	oldSize     int64
-	oldRoot     tlog.Hash
-	oldNameRoot schema.Hash
+	session              *Session
+	callback             func([]byte, *schema.Refusal)
+	nonce                *schema.Hash
+	admittedAt, deadline time.Duration
+	oldSize              int64
+	oldRoot              tlog.Hash
+	oldNameRoot          schema.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
 	base delta.Version
 	// isRefresh is set if the sync has a nonce and a base, and no relay's round waits for it. It adds no name.

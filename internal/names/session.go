@@ -142,6 +142,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		isNewSession: request.Held != nil,
 		session:      s,
 		nonce:        request.Nonce,
+		admittedAt:   now,
 		deadline:     now + server.getQuorumTimeout(),
 		oldSize:      request.Size,
 		oldNameRoot:  request.NameRoot,

@@ -382,7 +382,9 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A host over its rate limit refused lookups when one replica was silent](names/hosts-rate-limit-blocks-lookups.md)
 - [A stale lookup failed if the only replica was behind](names/hosts-stale-name-from-lagging-replica.md)
 - [A restarted agent got no stale name from a replica of an earlier epoch](names/hosts-stale-restart-with-earlier-epoch.md)
+- [Lying relays could keep a host on an old CRL without end](names/invalid-patches-reset-the-stall.md)
 - [Under load a liar held its hosts' lookups and requests](names/liar-holds-hosts-under-load.md)
+- [A lying replica could lengthen every round of a relay to 0.7 s](names/liar-lengthens-relay-rounds.md)
 - [A watch with `AllowStale` never called back](names/library-stale-watch-never-calls-back.md)
 - [A program at the limit of watches learned of a revocation a minute late](names/library-watch-limit-delays-revocation.md)
 - [A program at the limit of watches did not clear its down mark](names/library-watch-limit-keeps-down-mark.md)
@@ -410,7 +412,10 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A relay gave a host one share for each key that it had just retired](names/relay-admits-retired-keys.md)
 - [Any key could make a relay back off from all replicas](names/relay-charges-replicas-for-a-hosts-call.md)
 - [A relay's state file and a replica's pid file were written only once](names/relay-state-file-not-restored.md)
+- [Silent relays kept a resolver from the replicas after an outage](names/relays-prolong-an-outage.md)
+- [A resolver that had left its relays refused lookups although they worked again](names/resolver-stays-with-failing-replicas.md)
 - [A small request of a run kept the whole frame alive](names/run-keeps-its-frame-alive.md)
+- [A slow round of a relay made all its hosts evict their names](names/slow-round-evicts-names.md)
 - [A stale answer returns to an inherited record](names/stale-answer-returns-to-inherited-record.md)
 - [A stale DNS query waited for a sync that had timed out](names/stale-lookup-waits-for-timed-out-sync.md)
 - [A new stale watch aborted every sync that took over 3 s](names/watches-stale-watch-aborts-slow-syncs.md)

@@ -58,8 +58,6 @@ func startFleet(t *testing.T, certificateLifetime time.Duration, canLie bool) *f
 	t.Parallel()
 	options := devcluster.Options{SiteSizes: []int{3, 2, 2}, RelayCount: 6, CertificateLifetime: certificateLifetime, Directory: t.TempDir()}
 	if canLie {
-		// Relays that claim load stall a call for up to 10 s each, and a renewal after a revocation needs two calls.
-		options.RelayCount = 3
 		program := harness.BuildProgram(t, "septet-fleet")
 		options.GetRelayCommand = func(_ int, command []string) []string {
 			return append([]string{program, relayliar.Command, "--behaviour-file", filepath.Join(options.Directory, behaviourFile)}, command[2:]...)

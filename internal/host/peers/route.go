@@ -148,7 +148,7 @@ func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
 
 // areRelaysSilent is false once a relay has sent any frame since the start of the call, and so claims that the replicas cause the delay.
 func (c *call) areRelaysSilent() bool {
-	return !slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.connection != nil && p.connection.heardAt > c.startedAt })
+	return c.options.IsResultProven || !slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.connection != nil && p.connection.heardAt > c.startedAt })
 }
 
 // drawStallDelay returns the time until the stall has lasted once to twice duration. A final deadline shortens it if mayShorten is set.

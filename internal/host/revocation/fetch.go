@@ -103,35 +103,34 @@ func (t *Tracker) buildQuery(minIndex int64, base *List) *query {
 // fetchList gets a CRL with an index of at least minIndex, as a patch to the held one, and returns the newer of the two.
 func (t *Tracker) fetchList(scope *sched.Scope, minIndex int64, options peers.Options, done func(*List, error)) {
 	options.Route, options.MinTimeout = peers.ViaRelays, hedgeDelay
+	if index, _ := t.lookUpAnnouncedIndex(); index > 0 && index >= minIndex {
+		options.IsResultProven = true
+	}
 	if t.config.IsRelay {
 		options.MinTimeout = relayHedgeDelay
 	}
 	t.sendQuery(scope, t.buildQuery(minIndex, t.GetList()), options, env.Then(done, func(list *List) { t.observeFetch(scope, list, done) }))
 }
 
-// sendQuery takes a patch that fails for no proof of a lie, since the base may be of a dropped branch. After two it asks for the whole list.
+// sendQuery takes a patch that fails for no proof of a lie, since the base may be of a dropped branch. After two, the further
+// attempts ask for the whole list. They belong to the same call, so that no invalid reply counts as a result of the relays.
 func (t *Tracker) sendQuery(scope *sched.Scope, q *query, options peers.Options, done func(*List, error)) {
-	hasFailedPatch, minIndex := false, q.Query.MinIndex
-	peers.Call(t.config.Peers, scope, options, q.GetRevocationList, func(reply *protocol.Committed) (*List, error) {
-		if reply.Receipt.Index < minIndex {
-			return nil, fmt.Errorf("revocation list has index %d, expected at least %d", reply.Receipt.Index, minIndex)
+	failedPatchCount, baseIndex := 0, q.Query.BaseIndex
+	peers.CallWithAccept(t.config.Peers, scope, options, q.GetRevocationList, func(reply *protocol.Committed, done func(*List, error)) {
+		if reply.Receipt.Index < q.Query.MinIndex {
+			done(nil, fmt.Errorf("revocation list has index %d, expected at least %d", reply.Receipt.Index, q.Query.MinIndex))
+			return
 		}
-		switch list, err := t.verifyReply(q, reply); {
-		case err == nil || q.base == nil || !crl.IsPatch(reply.Signed):
-			return list, err
-		case hasFailedPatch:
-			return nil, nil
-		default:
-			hasFailedPatch = true
-			return nil, schema.Refuse(schema.Unavailable, "patch to the revocation list with index %d: %v", q.Query.BaseIndex, err)
-		}
-	}, env.Then(done, func(list *List) {
-		if list == nil {
-			t.sendQuery(scope, t.buildQuery(minIndex, nil), options, done)
-		} else {
-			done(list, nil)
-		}
-	}))
+		env.Compute(t.env, sched.Urgent, func() (*List, error) { return t.verifyReply(q, reply) }, func(list *List, err error) {
+			if err != nil && q.base != nil && crl.IsPatch(reply.Signed) {
+				if failedPatchCount++; failedPatchCount == 2 {
+					q.Query.BaseIndex = 0
+				}
+				err = schema.Refuse(schema.Unavailable, "patch to the revocation list with index %d: %v", baseIndex, err)
+			}
+			done(list, err)
+		})
+	}, done)
 }
 
 // verifyReply runs off the loop.

@@ -3,6 +3,7 @@
 package namestest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -48,6 +49,10 @@ type Faults struct {
 	Down bool
 	// RefusesConnections fails every sync at once.
 	RefusesConnections bool
+	// Refusal, if set, answers every sync at once.
+	Refusal *schema.Refusal
+	// HoldReply, if set, decides when each reply leaves the server.
+	HoldReply func(send func())
 	// AlterRequest and AlterReply, if set, modify what the server receives and sends.
 	AlterRequest func(*names.SyncRequest)
 	AlterReply   func(*names.SyncReply)
@@ -181,6 +186,8 @@ type Client struct {
 	FetchCount int
 	// IsPartitioned discards the requests to replicas.
 	IsPartitioned bool
+	// LinkFaults, if set, replaces the Faults of every replica for this Client.
+	LinkFaults *Faults
 
 	// relayHost is empty unless the Client is that of a relay.
 	relayHost string
@@ -270,7 +277,7 @@ func (c *Client) Sync(member schema.MemberID, payload []byte, reply func([]byte,
 		c.usedAt[member] = c.cluster.Scheduler.Now()
 		reply(payload, err)
 	}
-	c.deliverSync(&replica.Faults, payload, receiveReply, func() *names.Session {
+	c.deliverSync(cmp.Or(c.LinkFaults, &replica.Faults), payload, receiveReply, func() *names.Session {
 		if c.sessions[member] == nil {
 			c.sessions[member] = replica.Server.NewSession()
 			c.sessions[member].GetRelayHost = func() string { return c.relayHost }
@@ -290,7 +297,7 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 			scheduler.After(c.cluster.Delay, func() { reply(nil, errors.New("connection refused")) })
 			return
 		}
-		getSession().HandleSync(alterMessage(payload, faults.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
+		sendReply := func(payload []byte, refusal *schema.Refusal) {
 			scheduler.After(c.cluster.Delay+faults.ReplyDelay, func() {
 				c.ReplyLength += len(payload)
 				if refusal != nil {
@@ -299,6 +306,17 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 					reply(alterMessage(payload, faults.AlterReply), nil)
 				}
 			})
+		}
+		if faults.Refusal != nil {
+			sendReply(nil, faults.Refusal)
+			return
+		}
+		getSession().HandleSync(alterMessage(payload, faults.AlterRequest), func(payload []byte, refusal *schema.Refusal) {
+			if faults.HoldReply == nil {
+				sendReply(payload, refusal)
+			} else {
+				faults.HoldReply(func() { sendReply(payload, refusal) })
+			}
 		})
 	})
 }

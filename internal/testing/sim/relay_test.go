@@ -150,6 +150,20 @@ func TestRestartOfAllRelaysInTurnReachesNoReplica(t *testing.T) {
 	requireUndisturbed(t, workload, 600*time.Millisecond)
 }
 
+// Each relay crashes as soon as the previous one is listed again, so the host has had no time to return to that.
+func TestCrashOfAllRelaysInTurnRefusesNoLookup(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 0, 0, 1, 2)
+	for _, r := range slices.Concat(cluster.Relays, cluster.Relays) {
+		r.Crash()
+		require(t, cluster.RunFor(700*time.Millisecond))
+		r.Start()
+		require(t, cluster.RunUntil(10*time.Second, "the relay is listed", r.IsListed))
+	}
+	if require(t, workload.Drain(time.Minute)); workload.FailedLookups > 0 {
+		t.Errorf("%d lookups have failed, expected 0", workload.FailedLookups)
+	}
+}
+
 // Every certificate and lease has expired, the replicas return last, and nobody has stored anything but keys and a token's relays.
 func TestColdStartGoesThroughRelays(t *testing.T) {
 	cluster, workload := bootWithRelays(t, 0, 0, 1)

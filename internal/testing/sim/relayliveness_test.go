@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/names"
@@ -118,10 +119,32 @@ func TestHostsLeaveARelayThatWithholdsTheirRows(t *testing.T) {
 	}
 }
 
+// In a large fleet a host waits for its relays for longer than one fetch lasts, so the waits must add up.
+func TestInvalidPatchesDoNotRestartTheWaitForTheReplicas(t *testing.T) {
+	const relayCount = 14
+	cluster, _ := bootAgents(t, schema.LatestStateVersion, 0)
+	_, err := cluster.StartRelays(make([]int, relayCount)...)
+	require(t, err)
+	agent, admin := startAgent(t, cluster, "h0"), cluster.StartClient(host.Config{})
+	waitUntilListed(t, cluster, time.Minute, revokeCertificate(t, admin, agent, "first"), agent)
+	for _, relay := range cluster.Relays {
+		relay.FilterReply = func(call, reply protocol.Message) protocol.Message {
+			query, isQuery := call.(*protocol.GetRevocationList)
+			if committed, isList := reply.(*protocol.Committed); isQuery && isList && query.Query.BaseIndex == 0 {
+				return nil
+			} else if isQuery && isList {
+				return &protocol.Committed{Receipt: committed.Receipt, Signed: crl.EncodePatch(crl.Parts{}, crl.Changes{})}
+			}
+			return reply
+		}
+	}
+	waitUntilListed(t, cluster, 30*time.Second, revokeCertificate(t, admin, agent, "last"), agent)
+}
+
 func TestLyingRelaysKeepNoHostOnAnOldRevocationList(t *testing.T) {
 	t.Parallel()
 	for _, behaviour := range []string{"freeze-revocations", "withhold-revocations", "corrupt-patches"} {
-		for liarCount, timeout := range map[int]time.Duration{1: names.MaxStaleness, 3: time.Minute} {
+		for liarCount, timeout := range map[int]time.Duration{1: names.MaxStaleness, 3: 20 * time.Second} {
 			t.Run(fmt.Sprint(behaviour, " at ", liarCount), func(t *testing.T) {
 				cluster, agents := bootAgentsBehindRelays(t)
 				admin := cluster.StartClient(host.Config{})
