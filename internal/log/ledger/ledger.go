@@ -24,6 +24,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -41,6 +42,9 @@ type Ledger struct {
 	Log *logstore.Store
 	// OnDurable, unless nil, takes the log's tree and its state after each append and Install, which fail with its error.
 	OnDurable func(tree schema.Tree, view *state.View) error
+
+	// SnapshotThrottle slows SaveSnapshot.
+	SnapshotThrottle sched.Throttle
 
 	directory, snapshots disk.FS
 	logger               *slog.Logger

@@ -75,7 +75,7 @@ func (l *Ledger) SaveSnapshot(head *schema.Head, view *state.View) error {
 	const pendingName = "pending" // one name, so that crashes leave at most one partial file
 	err := disk.WriteStream(l.snapshots, pendingName, 0o600, func(output io.Writer) error {
 		checksum := sha256.New()
-		if err := WriteSnapshot(io.MultiWriter(output, checksum), head, view); err != nil {
+		if err := WriteSnapshot(io.MultiWriter(output, checksum, pausingWriter(l.SnapshotThrottle.StartJob())), head, view); err != nil {
 			return err
 		}
 		_, err := output.Write(checksum.Sum(nil))
@@ -90,6 +90,14 @@ func (l *Ledger) SaveSnapshot(head *schema.Head, view *state.View) error {
 	}
 	l.damagedSnapshots.Delete(name)
 	return l.snapshots.Sync()
+}
+
+// A pausingWriter is called for each write, and discards its data.
+type pausingWriter func()
+
+func (pause pausingWriter) Write(data []byte) (int, error) {
+	pause()
+	return len(data), nil
 }
 
 // A SnapshotFile is a stored snapshot whose checksum has been verified.

@@ -135,12 +135,14 @@ func (s *Store) switchJournal(next *wal.Log) error {
 
 // writeTiles durably writes the tiles between the edge of the last checkpoint and that of flushed.
 func (s *Store) writeTiles(flushed *window) error {
+	pause := s.Throttle.StartJob()
 	for level := BundleLevel; level < levelCount; level++ {
 		end := findEdgeTile(level, flushed.tree.N).N
 		for number := findEdgeTile(level, s.checkpointSize.Load()).N; number < end; number++ {
 			var err error
 			if level == BundleLevel {
 				err = s.files.writeBundle(number, EncodeBundle(flushed.bundles.getTile(number)[:]))
+				pause()
 			} else {
 				err = s.files.writeHashTile(makeFullTile(level, number), flushed.levels[level].getTile(number))
 			}

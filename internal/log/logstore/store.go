@@ -26,6 +26,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wal"
 )
 
@@ -45,6 +46,9 @@ const (
 
 // A Store is an open log.
 type Store struct {
+	// Throttle slows Maintain and Prune.
+	Throttle sched.Throttle
+
 	directory disk.FS
 	files     *tileFiles
 	window    atomic.Pointer[window]

@@ -43,19 +43,25 @@ type diskMaintenance struct {
 	nextScrub      time.Duration
 }
 
+// mayDeferCompression reports whether a backlog goes first. New entries are durable in the log's journal.
+func (c *diskMaintenance) mayDeferCompression() bool {
+	// The end of a backfill cannot wait: a recovery counts only complete logs as sources, and the requests of a halted cluster never drain.
+	isBackfillUnsaved := !c.Ledger.Log.IsComplete() && len(c.Ledger.Log.NextMissing(1)) == 0
+	return c.isBusy() && !isBackfillUnsaved && c.executor.GetSize()-c.compressedSize < maxUncompressedEntries
+}
+
+// updateThrottle slows a running compression that would not start now.
+func (c *diskMaintenance) updateThrottle() {
+	c.Ledger.Log.Throttle.Set(c.maintaining && c.mayDeferCompression())
+}
+
 func (c *diskMaintenance) maintainLog() {
 	if c.maintaining {
 		return
 	}
 	c.maintaining = true
-	// New entries are durable in the log's journal. Their compression can wait for a backlog to drain.
-	isIdle := !c.isBusy()
-	// The end of a backfill cannot: a recovery counts only complete logs as sources, and the requests of a halted cluster never drain.
-	isBackfillUnsaved := !c.Ledger.Log.IsComplete() && len(c.Ledger.Log.NextMissing(1)) == 0
-	compress := isIdle || isBackfillUnsaved || c.executor.GetSize()-c.compressedSize >= maxUncompressedEntries
-	if compress {
-		c.compressedSize = c.executor.GetSize()
-	}
+	isIdle, compress := !c.isBusy(), !c.mayDeferCompression()
+	size := c.executor.GetSize()
 	heads := c.collectHeads()
 	head, published := heads.Committed, heads.Published
 	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished || c.areHeadsDue)
@@ -82,6 +88,9 @@ func (c *diskMaintenance) maintainLog() {
 		}
 	}, func() {
 		c.maintaining, c.savedHead, c.savedPublished = false, head, published
+		if c.updateThrottle(); compress {
+			c.compressedSize = size
+		}
 		if isPublicationSaved {
 			c.savedPublication = publication
 		}
@@ -105,6 +114,7 @@ func (c *diskMaintenance) collectHeads() *ledger.Heads {
 
 // flushLog does what the next maintainLog would, so that a start after a clean stop serves the same checkpoint and CRL.
 func (c *diskMaintenance) flushLog() (err error) {
+	c.Ledger.Log.Throttle.Set(false)
 	if heads := c.collectHeads(); heads.Committed != nil {
 		err = c.Ledger.SaveHeads(heads)
 	}

@@ -210,6 +210,8 @@ func (n *Node) runPollTasks() {
 		n.syncer.RepairSnapshots()
 	}
 	n.frontend.ReviewSubmissions()
+	n.diskMaintenance.updateThrottle()
+	n.syncer.UpdateThrottle()
 	n.renewer.RunDueTasks()
 }
 

@@ -75,6 +75,11 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 	}
 }
 
+func (m *snapshotMaintenance) updateThrottle() {
+	head, view := m.GetCommitted()
+	m.Ledger.SnapshotThrottle.Set(m.isRunning && head != nil && m.IsBusy() && !m.isSnapshotDue(head, view.CountLeaves(), view.Parameters().Retention))
+}
+
 // isSnapshotDue is also true at the start of each retention period.
 func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, leafCount int, retention time.Duration) bool {
 	if head.Size <= m.savedSize {

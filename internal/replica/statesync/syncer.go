@@ -134,6 +134,9 @@ func (s *Syncer) ContinueFetches() {
 // RepairSnapshots takes the next step toward a missing snapshot of a past state.
 func (s *Syncer) RepairSnapshots() { s.snapshots.repairSnapshots() }
 
+// UpdateThrottle slows a snapshot that is being saved, if a backlog would now postpone it.
+func (s *Syncer) UpdateThrottle() { s.snapshots.updateThrottle() }
+
 // MaintainSnapshots saves, prunes or scrubs, whichever is due.
 func (s *Syncer) MaintainSnapshots() { s.snapshots.maintainSnapshots() }
 
