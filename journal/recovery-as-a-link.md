@@ -75,7 +75,20 @@ A member that receives a link stores it and reopens, as it did for a truncation.
 | After a loss without a head, a second plan keeps the same tree and calls itself lossless, so the lost indexes are used again. | A plan covers the start of the epoch that it ends, and inherits a replacement of the root. |
 | A liar shows an unused request file to a lagging member, which signs and never votes again. | A head above the plan's size releases it. That head must be of state version 4, since earlier programs cosigned without storing their size. |
 
-The rule of the second row cost liveness. [recovery-model.md](recovery-model.md) has the two rules that restore it for two overlapping plans; [three can still deadlock](bugs/recovery/promised-members-conflict-with-a-later-record.md).
+### Overlapping plans with other members
+
+The rule of the second row first made the member insist on that plan's control record, with which [three plans could deadlock](bugs/recovery/promised-members-conflict-with-a-later-record.md).
+
+| Option | Result |
+|---|---|
+| Carry the record, with [two more rules](recovery-model.md) for comparing it across branches | No format change, but the deadlock. Deleted. |
+| A recovery never changes the members; an ordinary boundary follows it | Not built. Every epoch without a head would have the same members, and no promise would need any. But a member that has the withheld ordinary link has erased the key that this extra epoch needs, so one recovery and two silent liars would deadlock. |
+| A round of promises before the signatures, which only the signers check | Not built. The link keeps its format, but the planner and the members gain a phase. |
+| **The plan lists the promised members, and the link needs a quorum of them** | Chosen. No record is compared across branches, and a signer no longer stores the plan's record. |
+
+A member promises the members of every plan, even if they are those of the ended epoch: otherwise a plan on top of a withheld link with new members drops a head (`promises-only-changed-members`, 13 steps).
+Only sets of IDs matter. Quorums of the same IDs share a correct key directory, whichever keys it has used.
+The planner adds a reported list only if there is no quorum without it, since a liar can report any.
 
 ## Rejected
 

@@ -25,6 +25,7 @@ It has four members, of which one signs anything, and a fifth machine for a repl
 |---|---|---|
 | `losses`: two entries, two generations, three plans | 664,067 | 9,738,257 |
 | `keys`: a resharing and a key rotation | 369,161 | 1,906,528, safety only |
+| `three-plans`: a key rotation and three plans | 456,329 | |
 | `members`: a replacement | 916,970 | 9,426,002, safety only |
 | `three-generations`: a replacement, and only plans that keep nothing | 4,815,245 | 6,994,916 |
 | `three-generations-of-shares`: the same with a resharing | 71,989 | |
@@ -54,9 +55,9 @@ In the design that was built:
 | With that rule, three members keep their record, and four hold that of the lower link at a larger size. Neither side signs the other's plan, for good. | The kept record ranks at the start of the generation. |
 | The lower generation changes the control record, and the promised member can never accept it. | A head of a later generation than the plan's parent ends the promise. |
 
-The last two were in the code, and `TestPromiseOfOtherMembersSurvivesALowerLink` failed on both. I had first proposed, and checked in 8,684,854 states, that a plan lists
-every promised membership and needs a quorum of each. That needs no comparison across branches, but changes the link's format and every verifier.
-The larger bounds then showed that the cheaper rules leave [a deadlock with three plans](bugs/recovery/promised-members-conflict-with-a-later-record.md), which is open.
+The last two rules left [a deadlock with three plans](bugs/recovery/promised-members-conflict-with-a-later-record.md), which the larger bounds showed. I had first proposed that a plan lists
+every promised membership and needs a quorum of each, and had put that aside because it changes the link's format and every verifier. It is now the design, and the record is no longer carried.
+A head of a later generation still ends a promise, but only to release the member sooner.
 
 Rules that proved unnecessary:
 

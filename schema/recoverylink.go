@@ -17,6 +17,11 @@ const (
 	MaxListedLoss = 1 << 16
 	// MaxKeyStateLength bounds ControlRecord.KeyState, so that a RecoveryEntry fits in MaxEntryLength.
 	MaxKeyStateLength = 32 << 10
+	// MaxOtherMemberLists bounds RecoveryPlan.OtherMembers. Only one change of the members can be decided between two heads.
+	MaxOtherMemberLists = 2
+	// MaxRecoveryMemberLists also counts the members of the ended epoch and of the control record.
+	MaxRecoveryMemberLists = MaxOtherMemberLists + 2
+	maxRecoverySigners     = MaxRecoveryMemberLists * MaxMembers
 	// maxRecoveredSize keeps every later log size within the range of a sequence number.
 	maxRecoveredSize = 1 << (63 - sequenceCounterBits)
 )
@@ -48,6 +53,12 @@ func (r *ControlRecord) Wire(c *Codec) {
 func (r *ControlRecord) Equal(other *ControlRecord) bool {
 	return bytes.Equal(wire.Marshal(r), wire.Marshal(other))
 }
+
+// A MemberList holds the members of an epoch, sorted by ID.
+type MemberList []Member
+
+// Wire implements the canonical encoding.
+func (l *MemberList) Wire(c *Codec) { wire.List(c, (*[]Member)(l), MaxMembers) }
 
 // A RecoveredLearner is a member that has lost its data, and votes again after a recovery.
 type RecoveredLearner struct {
@@ -84,6 +95,9 @@ type RecoveryPlan struct {
 	Learners    []RecoveredLearner `json:"learners"`
 	// Abandoned holds the members that take no part. They do not delete entries that the recovery loses.
 	Abandoned []MemberID `json:"abandoned"`
+	// OtherMembers holds the members of earlier plans, if those differ from the ended epoch's and from Control. The link
+	// of such a plan may exist, so a quorum of each list must sign too, and thereby shows that its epoch has no head.
+	OtherMembers []MemberList `json:"other_members,omitempty"`
 }
 
 // Wire implements the canonical encoding.
@@ -98,8 +112,9 @@ func (p *RecoveryPlan) Wire(c *Codec) {
 	c.Bool(&p.ReplacesRoot)
 	p.Control.Wire(c)
 	wire.Int64(c, &p.ControlSize)
-	wire.List(c, &p.Learners, 2*MaxMembers)
-	wire.List(c, &p.Abandoned, 2*MaxMembers)
+	wire.List(c, &p.Learners, maxRecoverySigners)
+	wire.List(c, &p.Abandoned, maxRecoverySigners)
+	wire.List(c, &p.OtherMembers, MaxOtherMemberLists)
 }
 
 // AcceptsLoss reports whether confirmed entries may follow Kept.
@@ -126,6 +141,25 @@ func (p *RecoveryPlan) BuildMembership() *Membership {
 	return &Membership{Epoch: p.Epoch + 1, Members: p.Control.Members, Authority: p.Control.Authority}
 }
 
+// ListMemberships returns BuildMembership, and then one with the same epoch for each of OtherMembers.
+func (p *RecoveryPlan) ListMemberships() []*Membership {
+	memberships := []*Membership{p.BuildMembership()}
+	for _, members := range p.OtherMembers {
+		memberships = append(memberships, &Membership{Epoch: p.Epoch + 1, Members: members})
+	}
+	return memberships
+}
+
+// FindMember returns the first member with id in ListMemberships, or nil.
+func (p *RecoveryPlan) FindMember(id MemberID) *Member {
+	for _, membership := range p.ListMemberships() {
+		if member := membership.ByID(id); member != nil {
+			return member
+		}
+	}
+	return nil
+}
+
 // IsAbandoned reports whether member takes no part in the recovery.
 func (p *RecoveryPlan) IsAbandoned(member MemberID) bool { return slices.Contains(p.Abandoned, member) }
 
@@ -143,7 +177,12 @@ func (p *RecoveryPlan) Validate() error {
 	case lostCount > MaxListedLoss && !p.ReplacesRoot:
 		return invalid.Errorf("recovery loses %d entries and keeps the root, expected at most the %d that a CRL lists", lostCount, MaxListedLoss)
 	}
-	return errors.Join(p.BuildMembership().Validate(), p.Control.Admins.Validate(), p.Control.Parameters.Validate())
+	for _, membership := range p.ListMemberships() {
+		if err := membership.Validate(); err != nil {
+			return err
+		}
+	}
+	return errors.Join(p.Control.Admins.Validate(), p.Control.Parameters.Validate())
 }
 
 // ApprovalMessage returns what an admin signs to approve the plan.
@@ -164,7 +203,7 @@ type SignedRecovery struct {
 	Plan RecoveryPlan
 	// Approvals includes those of the admins of Plan.Control, and may include those of earlier admins.
 	Approvals []Approval
-	// Signatures is sorted by member. A member of the ended epoch uses its key of that epoch, and any other that of Plan.Control.
+	// Signatures is sorted by member. A member of the ended epoch uses its key of that epoch, and any other that of Plan.FindMember.
 	Signatures []Cosignature
 }
 
@@ -172,7 +211,7 @@ type SignedRecovery struct {
 func (r *SignedRecovery) Wire(c *Codec) {
 	r.Plan.Wire(c)
 	wire.List(c, &r.Approvals, 2*MaxAdmins)
-	wire.List(c, &r.Signatures, 2*MaxMembers)
+	wire.List(c, &r.Signatures, maxRecoverySigners)
 }
 
 // NewRecoveryLink returns the link of recovery.

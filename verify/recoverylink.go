@@ -167,14 +167,30 @@ func (c *Chain) FindRecoverySigner(plan *schema.RecoveryPlan, id schema.MemberID
 	if member := c.Latest().ByID(id); member != nil {
 		return member
 	}
-	return plan.BuildMembership().ByID(id)
+	return plan.FindMember(id)
+}
+
+// ListRecoveryMemberships returns the memberships of which a quorum must sign plan. Plan ends the latest epoch, which is first.
+func (c *Chain) ListRecoveryMemberships(plan *schema.RecoveryPlan) []*schema.Membership {
+	return append([]*schema.Membership{c.Latest()}, plan.ListMemberships()...)
+}
+
+// RequiresQuorumOf reports whether the link of plan needs the signatures of a quorum of members. Plan ends the latest epoch.
+// A member of that epoch may have another key in members, since a rotation keeps its key directory.
+func (c *Chain) RequiresQuorumOf(plan *schema.RecoveryPlan, members schema.MemberList) bool {
+	isSameSigner := func(listed, member schema.Member) bool {
+		return listed.ID == member.ID && (c.Latest().ByID(member.ID) != nil || plan.FindMember(member.ID).SigningKey == member.SigningKey)
+	}
+	return slices.ContainsFunc(c.ListRecoveryMemberships(plan), func(membership *schema.Membership) bool {
+		return slices.EqualFunc(membership.Members, members, isSameSigner)
+	})
 }
 
 // VerifyRecoverySignature checks one member's signature of plan, which ends the latest epoch.
 func (c *Chain) VerifyRecoverySignature(plan *schema.RecoveryPlan, signature schema.Cosignature) error {
 	member := c.FindRecoverySigner(plan, signature.Member)
 	if member == nil {
-		return invalid.Errorf("signer with ID %d is a member neither before nor after the recovery", signature.Member)
+		return invalid.Errorf("signer with ID %d is a member neither of the ended epoch nor of the recovery", signature.Member)
 	}
 	if !isValidSignature(member.SigningKey, plan.SignatureMessage(c.genesisHash), signature.Signature) {
 		return invalid.Errorf("recovery signature of %s is invalid", member.Name)
@@ -183,7 +199,7 @@ func (c *Chain) VerifyRecoverySignature(plan *schema.RecoveryPlan, signature sch
 }
 
 // checkRecoveryLink requires a quorum of the next members too. The ended epoch may have a boundary that adds them,
-// and only they are sure to know whether the epoch after that boundary has committed a batch.
+// and only they are sure to know whether the epoch after that boundary has committed a batch. The same holds for the other members.
 func (c *Chain) checkRecoveryLink(link *schema.EpochLink) error {
 	recovery := link.Recovery
 	if err := c.CheckRecoveryPlan(&recovery.Plan, recovery.Approvals); err != nil {
@@ -202,7 +218,7 @@ func (c *Chain) checkRecoveryLink(link *schema.EpochLink) error {
 			return err
 		}
 	}
-	for _, membership := range []*schema.Membership{c.Latest(), &link.Next} {
+	for _, membership := range c.ListRecoveryMemberships(&recovery.Plan) {
 		signerCount := 0
 		for _, signature := range recovery.Signatures {
 			if membership.ByID(signature.Member) != nil {

@@ -69,6 +69,7 @@ func TestInvalidRecoveryLinksAreRejected(t *testing.T) {
 		"generation 0":                  signEdited(func(p *schema.RecoveryPlan) { p.Generation = 0 }),
 		"no authority":                  signEdited(func(p *schema.RecoveryPlan) { p.Control.Authority = nil }),
 		"an unnamed loss of a boundary": signEdited(func(p *schema.RecoveryPlan) { p.Kept.Size = 2 }),
+		"three other members":           signEdited(func(p *schema.RecoveryPlan) { p.OtherMembers = []schema.MemberList{p.Control.Members[:3]} }),
 		"a long loss under the root":    signEdited(func(p *schema.RecoveryPlan) { p.LostSize = p.Kept.Size + schema.MaxListedLoss + 1 }),
 	} {
 		if _, err := log.Chain.Extend([]schema.EpochLink{link}); !errors.Is(err, verify.ErrInvalid) {
@@ -78,6 +79,16 @@ func TestInvalidRecoveryLinksAreRejected(t *testing.T) {
 	for _, signers := range [][]schema.MemberID{{1, 2, 5, 6, 7}, {1, 2, 5, 8, 9}, {1, 2, 5, 6, 7, 8, 9}} {
 		if _, err := log.Chain.Extend([]schema.EpochLink{signEdited(replaceTwo, signers...)}); (err == nil) != (len(signers) == 7) {
 			t.Errorf("a change of the members that %v sign gives %v, expected success only with both quorums", signers, err)
+		}
+	}
+	listOtherMembers := func(p *schema.RecoveryPlan) {
+		other := *p
+		replaceTwo(&other)
+		p.OtherMembers = []schema.MemberList{other.Control.Members}
+	}
+	for _, signers := range [][]schema.MemberID{{1, 2, 5, 6, 7}, {1, 2, 5, 8, 9}, {1, 2, 5, 6, 7, 8, 9}} {
+		if _, err := log.Chain.Extend([]schema.EpochLink{signEdited(listOtherMembers, signers...)}); (err == nil) != (len(signers) == 7) {
+			t.Errorf("a plan with other members that %v sign gives %v, expected success only with both quorums", signers, err)
 		}
 	}
 }

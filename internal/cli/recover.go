@@ -124,7 +124,7 @@ func (s *session) submitRecovery(p *planner.Planner, request *config.RecoveryReq
 
 // getMemberName describes a member that plan removes by its ID.
 func getMemberName(plan *schema.RecoveryPlan, id schema.MemberID) string {
-	if member := plan.BuildMembership().ByID(id); member != nil {
+	if member := plan.FindMember(id); member != nil {
 		return member.Name
 	}
 	return fmt.Sprint("former member ", id)
@@ -164,6 +164,13 @@ func describeRecovery(plan *schema.RecoveryPlan) string {
 	}
 	for _, member := range plan.Control.Members {
 		lines = append(lines, fmt.Sprintf("member %s at %s with key %s", member.Name, member.Address, member.SigningKey))
+	}
+	for _, members := range plan.OtherMembers {
+		var names []string
+		for _, member := range members {
+			names = append(names, member.Name)
+		}
+		lines = append(lines, "also needs a quorum of the members of an earlier plan: "+strings.Join(names, ", "))
 	}
 	lines = append(lines, fmt.Sprintf("admins: %d of %s", plan.Control.Admins.Threshold, plan.Control.Admins.Keys),
 		"parameters: "+config.SummarizeParameters(plan.Control.Parameters))

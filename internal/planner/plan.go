@@ -101,7 +101,10 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 	}
 	p.addMemberAddresses(plan.Control.Members)
 	s.addMembership(plan.BuildMembership())
-	if d.err = cmp.Or(s.checkParticipants(), s.selectGeneration(plan, p.network.Now()), s.checkKeptAndControl(plan)); d.err != nil {
+	if d.err = p.selectOtherMembers(s, plan); d.err != nil {
+		return d
+	}
+	if d.err = cmp.Or(s.selectGeneration(plan, p.network.Now()), s.checkKeptAndControl(plan)); d.err != nil {
 		return d
 	}
 	s.listMembers(plan)
@@ -125,11 +128,11 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 	return d
 }
 
-// checkNames accepts the name of a member of the latest epoch, or of a participant's control record.
+// checkNames accepts the name of a member of the latest epoch, or of a participant's control record or promise.
 func (s *survey) checkNames(options *Options) *Error {
 	for _, name := range options.Abandoned {
 		isListed := func(status *protocol.RecoveryStatus) bool {
-			return slices.ContainsFunc(status.Control.Members, func(m schema.Member) bool { return m.Name == name })
+			return slices.ContainsFunc(slices.Concat(status.Control.Members, slices.Concat(status.PromisedMembers...)), func(m schema.Member) bool { return m.Name == name })
 		}
 		if s.chain.Latest().ByName(name) == nil && len(s.selectParticipants(isListed)) == 0 {
 			return newError(InvalidOptions, nil, "--abandon: epoch %d has no member named %q", s.chain.Epoch(), name)
@@ -213,14 +216,19 @@ func acceptsControl(plan *schema.RecoveryPlan, status *protocol.RecoveryStatus) 
 
 // checkKeptAndControl requires that a quorum holds the kept tree, and that one accepts the control record.
 func (s *survey) checkKeptAndControl(plan *schema.RecoveryPlan) *Error {
-	if !s.isQuorum(selectHolders(s.listParticipants(), plan.Kept)) {
-		lagging := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return status.LogSize < plan.Kept.Size })
+	if !s.isQuorum(s.selectMembers(func(m *member) bool { return m.isParticipant() && !s.isLagging(plan, m) })) {
+		lagging := s.selectMembers(func(m *member) bool { return m.isParticipant() && s.isLagging(plan, m) })
 		return newError(Lagging, lagging, "%s have not caught up with the log of size %d; repeat the command once they have, or give it a longer --timeout", formatNames(lagging), plan.Kept.Size)
 	}
 	if !s.isQuorum(s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return acceptsControl(plan, status) })) {
 		return s.explainUnconfirmedControl(s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return !acceptsControl(plan, status) }))
 	}
 	return nil
+}
+
+// isLagging reports whether participant must fetch kept entries first. One that only OtherMembers names has no peers to ask.
+func (s *survey) isLagging(plan *schema.RecoveryPlan, participant *member) bool {
+	return participant.status.LogSize < plan.Kept.Size && (s.chain.Latest().ByID(participant.ID) != nil || plan.BuildMembership().ByID(participant.ID) != nil)
 }
 
 // listMembers sets the learners of plan, and the members that take no part.
@@ -236,8 +244,9 @@ func (s *survey) listMembers(plan *schema.RecoveryPlan) {
 
 // listSigners returns the participants that, by their own reports, can sign plan.
 func (s *survey) listSigners(plan *schema.RecoveryPlan) []*member {
-	return s.selectParticipants(func(status *protocol.RecoveryStatus) bool {
-		return status.SignedGeneration < plan.Generation && status.LogSize >= plan.Kept.Size && acceptsControl(plan, status) &&
+	return s.selectMembers(func(m *member) bool {
+		status := m.status
+		return m.isParticipant() && status.SignedGeneration < plan.Generation && !s.isLagging(plan, m) && acceptsControl(plan, status) && len(s.listMissingMembers(plan, status)) == 0 &&
 			status.ExecutedSize <= plan.GetMaxSize() && (status.IsExecutedSizeKnown || plan.AcceptsLoss())
 	})
 }

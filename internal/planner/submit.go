@@ -16,8 +16,8 @@ const replanAdvice = "create another with `septet recover`"
 // It may be repeated. An error that is no cancellation is an *Error.
 func (p *Planner) Submit(request *protocol.SignRecovery) (*schema.SignedRecovery, error) {
 	plan := &request.Plan
-	for _, member := range plan.Control.Members {
-		if plan.IsAbandoned(member.ID) {
+	for _, id := range plan.Abandoned {
+		if member := plan.FindMember(id); member != nil {
 			p.abandonedAddresses = append(p.abandonedAddresses, member.Address)
 		}
 	}
@@ -31,7 +31,9 @@ func (p *Planner) Submit(request *protocol.SignRecovery) (*schema.SignedRecovery
 		if err := p.chain.CheckRecoveryPlan(plan, request.Approvals); err != nil {
 			return nil, newError(Rejected, nil, "the recovery lacks approvals or is invalid: %v; admins add theirs with `septet request sign`", err)
 		}
-		p.addMemberAddresses(plan.Control.Members)
+		for _, membership := range plan.ListMemberships() {
+			p.addMemberAddresses(membership.Members)
+		}
 		if err := p.collectSignatures(request); err != nil {
 			return nil, err
 		}
@@ -89,7 +91,9 @@ func (p *Planner) collectSignatures(request *protocol.SignRecovery) error {
 			failure = nil
 			return true
 		}
-		s.addMembership(plan.BuildMembership())
+		for _, membership := range plan.ListMemberships() {
+			s.addMembership(membership)
+		}
 		if failure = p.checkPlanIsCurrent(s, plan); failure == nil {
 			failure = p.requestSignatures(s, request, signatures)
 		}

@@ -133,8 +133,9 @@ func findQuorumBound[T cmp.Ordered](s *survey, members []*member, getValue func(
 	return bound, false
 }
 
-// findConfirmedValue returns the largest value that more than f of members reach, so that a correct one does, or zero.
+// findConfirmedValue returns the largest value that more than f of members in the latest epoch reach, so that a correct one does, or zero.
 func findConfirmedValue[T cmp.Ordered](s *survey, members []*member, getValue func(*protocol.RecoveryStatus) T) (value T) {
+	members = slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return s.chain.Latest().ByID(m.ID) == nil })
 	if index := len(members) - 1 - s.getMaxFaulty(); index >= 0 {
 		value = getValue(sortByValue(members, getValue)[index].status)
 	}

@@ -15,39 +15,41 @@ type bounds struct {
 	lacksFirstSizes bool
 	// keepsNothing limits the admins to links that accept the loss of the whole log.
 	keepsNothing bool
-	// checksOnlySafety is set for bounds that include the known deadlock, at which the search would end.
-	checksOnlySafety bool
+	// listsOnlyPromisedMembers omits the links with other memberships that only the faulty member has reported.
+	listsOnlyPromisedMembers bool
+	// usesGenerationsOnce omits competing links of one generation.
+	usesGenerationsOnce bool
 }
 
 // A variant weakens one rule.
 type variant string
 
 const (
-	unweakened                variant = ""
-	signsGenerationTwice      variant = "signs-generation-twice"
-	votesAfterSigning         variant = "votes-after-signing"
-	chainInDataDirectory      variant = "chain-in-data-directory"
-	sizeInDataDirectory       variant = "size-in-data-directory"
-	ignoresEpochStart         variant = "ignores-epoch-start"
-	lossBelowExecutedSize     variant = "loss-below-executed-size"
-	losslessWithoutSize       variant = "lossless-without-size"
-	keepsUnprovenTree         variant = "keeps-unproven-tree"
-	keepsDroppedHead          variant = "keeps-dropped-head"
-	acceptsOldReports         variant = "accepts-old-reports"
-	controlNotStored          variant = "control-not-stored"
-	acceptsOlderControl       variant = "accepts-older-control"
-	planControlNotStored      variant = "plan-control-not-stored"
-	comparesSizesOfBranches   variant = "compares-sizes-of-branches"
-	promiseOutlivesGeneration variant = "promise-outlives-generation"
-	erasesSharesAtLink        variant = "erases-shares-at-link"
-	withoutControlQuorum      variant = "without-control-quorum"
-	withoutEndedQuorum        variant = "without-ended-quorum"
-	promisesNoMembers         variant = "promises-no-members"
-	adoptionForgetsMembers    variant = "adoption-forgets-members"
-	promisesLastSize          variant = "promises-last-size"
-	anyHeadEndsPromise        variant = "any-head-ends-promise"
-	oldHeadEndsPromise        variant = "old-head-ends-promise"
-	promiseIsPermanent        variant = "promise-is-permanent"
+	unweakened                 variant = ""
+	signsGenerationTwice       variant = "signs-generation-twice"
+	votesAfterSigning          variant = "votes-after-signing"
+	chainInDataDirectory       variant = "chain-in-data-directory"
+	sizeInDataDirectory        variant = "size-in-data-directory"
+	ignoresEpochStart          variant = "ignores-epoch-start"
+	lossBelowExecutedSize      variant = "loss-below-executed-size"
+	losslessWithoutSize        variant = "lossless-without-size"
+	keepsUnprovenTree          variant = "keeps-unproven-tree"
+	keepsDroppedHead           variant = "keeps-dropped-head"
+	acceptsOldReports          variant = "accepts-old-reports"
+	controlNotStored           variant = "control-not-stored"
+	acceptsOlderControl        variant = "accepts-older-control"
+	erasesKeysAtLink           variant = "erases-keys-at-link"
+	erasesSharesAtLink         variant = "erases-shares-at-link"
+	withoutControlQuorum       variant = "without-control-quorum"
+	withoutEndedQuorum         variant = "without-ended-quorum"
+	withoutOtherQuorum         variant = "without-other-quorum"
+	promisesOnlyChangedMembers variant = "promises-only-changed-members"
+	promisesNoMembers          variant = "promises-no-members"
+	adoptionForgetsMembers     variant = "adoption-forgets-members"
+	promisesLastSize           variant = "promises-last-size"
+	anyHeadEndsPromise         variant = "any-head-ends-promise"
+	oldHeadEndsPromise         variant = "old-head-ends-promise"
+	promiseIsPermanent         variant = "promise-is-permanent"
 )
 
 type check struct {
@@ -73,18 +75,17 @@ func listChecks(isDeep bool) []check {
 	overtakenShares.name, overtakenShares.firstEntries, overtakenShares.replacesMember = "three-generations-of-shares", "C", false
 	oldKeys := losses
 	oldKeys.name, oldKeys.lacksFirstSizes, oldKeys.proposalCount = "old-key-directories", true, 2
-	// An expected failure. See journal/bugs/recovery/promised-members-conflict-with-a-later-record.md.
-	knownDeadlock := keys
-	knownDeadlock.name, knownDeadlock.firstEntries, knownDeadlock.proposalCount = "known-deadlock", "B", 3
+	threePlans := keys
+	threePlans.name, threePlans.firstEntries, threePlans.proposalCount = "three-plans", "B", 3
+	members.listsOnlyPromisedMembers, overtaking.listsOnlyPromisedMembers = true, true
 	if isDeep {
 		losses.generationCount, keys.proposalCount, oldKeys.proposalCount = 3, 3, 3
-		members.recoveredEntries, members.proposalCount, overtaking.linkCount = "B", 3, 3
-		keys.checksOnlySafety, members.checksOnlySafety = true, true
+		members.recoveredEntries, members.proposalCount, overtaking.listsOnlyPromisedMembers = "B", 3, false
 		return []check{{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys}}
 	}
+	overtaking.usesGenerationsOnce = true
 	return []check{
-		{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys}, {bounds: overtakenShares},
-		{knownDeadlock, unweakened, blockedRecovery},
+		{bounds: overtaking}, {bounds: members}, {bounds: losses}, {bounds: keys}, {bounds: oldKeys}, {bounds: overtakenShares}, {bounds: threePlans},
 		{losses, signsGenerationTwice, unorderedChains},
 		{losses, votesAfterSigning, silentLoss},
 		{losses, chainInDataDirectory, silentLoss},
@@ -102,12 +103,12 @@ func listChecks(isDeep bool) []check {
 		{keys, controlNotStored, blockedRecovery},
 		{keys, acceptsOlderControl, undoneControl},
 		{overtakenShares, erasesSharesAtLink, blockedRecovery},
-		{members, planControlNotStored, blockedRecovery},
-		{members, comparesSizesOfBranches, blockedRecovery},
-		{keys, promiseOutlivesGeneration, blockedRecovery},
+		{threePlans, erasesKeysAtLink, blockedRecovery},
 		{members, withoutControlQuorum, droppedEpoch},
 		{members, withoutEndedQuorum, unorderedChains},
-		{overtaking, promisesNoMembers, blockedRecovery},
-		{overtaking, adoptionForgetsMembers, blockedRecovery},
+		{members, withoutOtherQuorum, droppedEpoch},
+		{members, promisesNoMembers, droppedEpoch},
+		{overtaking, promisesOnlyChangedMembers, droppedEpoch},
+		{overtaking, adoptionForgetsMembers, droppedEpoch},
 	}
 }

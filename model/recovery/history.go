@@ -91,6 +91,8 @@ type link struct {
 	acceptsLoss bool
 	control     *tree
 	controlSize int8
+	// otherMemberships must sign besides those of parent and control.
+	otherMemberships membershipSet
 }
 
 // An epoch is an epoch chain, named by its last link. Epochs are interned.
@@ -143,6 +145,9 @@ func (e *epoch) String() string {
 	terms := fmt.Sprintf("keeps %q, control %q at %d", e.kept, e.control, e.controlSize)
 	if e.acceptsLoss {
 		terms += fmt.Sprintf(", loss to size %d", e.maxSize)
+	}
+	if e.otherMemberships != 0 {
+		terms += ", both memberships"
 	}
 	return fmt.Sprintf("%s/g%d(%s)", e.parent, e.generation, terms)
 }

@@ -8,15 +8,17 @@ import "slices"
 func (m *model) getQuorums(l *link) membershipSet {
 	switch m.variant {
 	case withoutControlQuorum:
-		return l.parent.control.membership
+		return l.parent.control.membership | l.otherMemberships
 	case withoutEndedQuorum:
-		return l.control.membership
-	default:
+		return l.control.membership | l.otherMemberships
+	case withoutOtherQuorum:
 		return l.parent.control.membership | l.control.membership
+	default:
+		return l.getMemberships()
 	}
 }
 
-// adoptChain stores a complete chain if the member prefers it, and erases the signing keys that it replaces.
+// adoptChain stores a complete chain if the member prefers it, and erases the signing keys that an ordinary link replaces.
 func (m *model) adoptChain(self *member, chain *epoch) bool {
 	stored := m.epochs[self.chain]
 	if !chain.isPreferredTo(stored) {
@@ -27,37 +29,26 @@ func (m *model) adoptChain(self *member, chain *epoch) bool {
 		self.generation, self.promise = chain.chainGeneration, promise{}
 	}
 	if chain.chainGeneration > stored.chainGeneration {
-		self.executed = chain.getLastRecovery().kept.id
-		self.changesMembers = self.changesMembers && m.variant != adoptionForgetsMembers
+		recovery := chain.getLastRecovery()
+		self.executed, self.control, self.controlSize = recovery.kept.id, recovery.control.id, recovery.controlSize
+		if m.variant == adoptionForgetsMembers {
+			self.memberships = 0
+		}
 	}
-	m.updateControl(self)
-	m.eraseBefore(&self.keysErasedBefore, chain.control.boundary)
+	if !chain.isRecovery || m.variant == erasesKeysAtLink {
+		m.eraseBefore(&self.keysErasedBefore, chain.control.boundary)
+	}
 	if m.variant == erasesSharesAtLink {
 		m.eraseBefore(&self.sharesErasedBefore, chain.control)
 	}
 	return true
 }
 
-// updateControl replaces a control record of an earlier generation by that of the last recovery. A member that has signed for
-// other members keeps it instead, and ranks it with the start of the generation, since the sizes of two branches do not compare.
-func (m *model) updateControl(self *member) {
-	recovery := m.epochs[self.chain].getLastRecovery()
-	switch {
-	case self.controlGeneration == recovery.generation:
-	case !self.changesMembers:
-		self.control, self.controlSize, self.controlGeneration = recovery.control.id, recovery.controlSize, recovery.generation
-		if executed := m.trees[self.executed]; executed.size >= recovery.start.size {
-			self.control, self.controlSize = executed.control.id, max(executed.control.size, recovery.start.size)
-		}
-	case m.variant != comparesSizesOfBranches:
-		self.controlSize = recovery.start.size
-	}
-}
-
-// learnHead lets the member erase the shares that a committed control record has replaced.
+// learnHead lets the member erase the signing keys and the shares that a committed control record has replaced.
 func (m *model) learnHead(self *member, head *tree) {
 	if chain := m.epochs[self.chain]; head.epoch.chainGeneration == chain.chainGeneration && chain.extends(head.epoch) {
 		m.eraseBefore(&self.sharesErasedBefore, head.control)
+		m.eraseBefore(&self.keysErasedBefore, chain.control.boundary)
 	}
 }
 
@@ -69,8 +60,7 @@ func (m *model) eraseBefore(erasedBefore *objectID, control *tree) {
 
 // endPromise lets the member vote again if head proves that no link that it has signed can become complete.
 func (m *model) endPromise(self *member, head *tree) bool {
-	isProof := head.size > self.maxSize || m.variant == anyHeadEndsPromise ||
-		head.epoch.chainGeneration > self.parentGeneration && m.variant != promiseOutlivesGeneration
+	isProof := head.size > self.maxSize || m.variant == anyHeadEndsPromise || head.epoch.chainGeneration > self.parentGeneration
 	// The cosigners of an earlier state version may have recorded no size.
 	isRecorded := head.epoch != m.genesis || !m.lacksFirstSizes || m.variant == oldHeadEndsPromise
 	if chain := m.epochs[self.chain]; !self.isPromised || !chain.extends(head.epoch) || head.epoch.chainGeneration != chain.chainGeneration ||
@@ -78,7 +68,6 @@ func (m *model) endPromise(self *member, head *tree) bool {
 		return false
 	}
 	self.promise = promise{}
-	m.updateControl(self)
 	return true
 }
 
@@ -92,9 +81,8 @@ func (m *model) executeTree(self *member, t *tree) {
 		return
 	}
 	self.executed = t.id
-	chain := m.epochs[self.chain]
-	recovery := chain.getLastRecovery()
-	if t.size < recovery.start.size || self.controlGeneration < chain.chainGeneration || m.variant == controlNotStored {
+	recovery := m.epochs[self.chain].getLastRecovery()
+	if t.size < recovery.start.size || m.variant == controlNotStored {
 		return
 	}
 	size := max(t.control.size, recovery.start.size)
@@ -106,18 +94,18 @@ func (m *model) executeTree(self *member, t *tree) {
 // signLink applies the rules for signing l, and reports whether the member signs.
 func (m *model) signLink(self *member, k *knowledge, l *link) bool {
 	isNewGeneration := l.generation > self.generation || m.variant == signsGenerationTwice && l.generation == self.generation
-	if l.parent.id != self.chain || !isNewGeneration || !m.coversLog(self, l) || !m.isProven(k, l) {
+	if l.parent.id != self.chain || !isNewGeneration || self.memberships&^l.getMemberships() != 0 || !m.coversLog(self, l) || !m.isProven(k, l) {
 		return false
 	}
 	updated := *self
 	if m.executeTree(&updated, l.kept); !m.acceptsControl(&updated, l) {
 		return false
 	}
-	if l.control.id != updated.control && m.variant != planControlNotStored {
-		updated.control, updated.controlSize = l.control.id, l.controlSize
+	updated.generation = l.generation
+	updated.promise = promise{true, max(self.maxSize, l.maxSize), self.memberships, l.parent.chainGeneration}
+	if m.variant != promisesNoMembers && (m.variant != promisesOnlyChangedMembers || l.changesMembers()) {
+		updated.memberships |= l.control.membership
 	}
-	updated.generation, updated.controlGeneration = l.generation, l.parent.chainGeneration
-	updated.promise = promise{true, max(self.maxSize, l.maxSize), self.changesMembers || l.changesMembers() && m.variant != promisesNoMembers, l.parent.chainGeneration}
 	if m.variant == promisesLastSize {
 		updated.maxSize = l.maxSize
 	}
@@ -125,22 +113,21 @@ func (m *model) signLink(self *member, k *knowledge, l *link) bool {
 	return true
 }
 
+// getMemberships returns the memberships that l names.
+func (l *link) getMemberships() membershipSet {
+	return l.parent.control.membership | l.control.membership | l.otherMemberships
+}
+
 func (l *link) changesMembers() bool { return l.control.boundary != l.parent.control.boundary }
 
 func (m *model) acceptsControl(self *member, l *link) bool {
 	own := m.trees[self.control]
 	// A member that has not executed the last boundary takes the members from its link.
-	if !self.changesMembers && self.controlSize < l.parent.start.size && own.boundary != l.parent.control.boundary {
+	if self.controlSize < l.parent.start.size && own.boundary != l.parent.control.boundary {
 		own = l.parent.control
 	}
-	switch {
-	case l.control == own || m.variant == acceptsOlderControl:
-		return true
-	case l.controlSize < self.controlSize, l.controlSize < l.parent.start.size && l.changesMembers():
-		return false
-	default:
-		return !self.changesMembers || l.control.boundary == own.boundary
-	}
+	return l.control == own || m.variant == acceptsOlderControl ||
+		l.controlSize >= self.controlSize && (l.controlSize >= l.parent.start.size || !l.changesMembers())
 }
 
 // coversLog reports whether l keeps or accepts the loss of all that the member has executed.

@@ -36,9 +36,6 @@ func (m *model) checkState(s *state, k *knowledge) violation {
 			}
 		}
 	}
-	if m.checksOnlySafety {
-		return noViolation
-	}
 	return m.checkLiveness(s, k)
 }
 
@@ -77,13 +74,15 @@ func (m *model) checkLiveness(s *state, k *knowledge) violation {
 		for _, head := range k.heads {
 			m.endPromise(self, head)
 		}
-		l.generation = max(l.generation, self.generation+1)
+		l.generation, l.otherMemberships = max(l.generation, self.generation+1), l.otherMemberships|self.memberships
 		if executed := m.trees[self.executed]; executed.size > l.kept.size {
 			l.kept = executed
 		}
 	}
 	// All data directories are lost, and the only mirror is the oldest possible.
-	if !m.hasCompletePlan(members, k, link{parent: chain, generation: l.generation, kept: m.genesis.start, maxSize: l.kept.size, acceptsLoss: true}) {
+	loss := l
+	loss.kept, loss.maxSize, loss.acceptsLoss = m.genesis.start, l.kept.size, true
+	if !m.hasCompletePlan(members, k, loss) {
 		return blockedRecovery
 	}
 	if m.lacksFirstSizes && chain == m.genesis {
@@ -100,7 +99,7 @@ func (m *model) hasCompletePlan(members [memberCount]member, k *knowledge, l lin
 	for _, source := range members[:m.getMemberCount()] {
 		m.executeTree(&source, l.kept)
 		l.control, l.controlSize = m.trees[source.control], source.controlSize
-		if !source.changesMembers && l.controlSize < l.parent.start.size {
+		if l.controlSize < l.parent.start.size {
 			l.control = l.parent.control
 		}
 		// A control record above the kept tree is itself a sign of a loss.

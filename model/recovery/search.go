@@ -59,17 +59,14 @@ func (m *model) search() result {
 
 // packState copies s to memory without padding, which hashes in one call.
 func packState(s state) (packed [memberCount*8 + len(state{}.certificates)*2 + 1]uint16) {
-	words := append(packed[:0], uint16(s.proposalCount))
+	words := append(packed[:0], uint16(s.usedGenerations)<<8|uint16(s.proposalCount))
 	for _, self := range s.members {
-		flags := uint16(self.parentGeneration) << 2
+		flags := uint16(self.parentGeneration)<<3 | uint16(self.memberships)<<1
 		if self.isPromised {
 			flags |= 1
 		}
-		if self.changesMembers {
-			flags |= 2
-		}
 		words = append(words, uint16(self.chain), uint16(self.executed), uint16(self.control), uint16(self.keysErasedBefore), uint16(self.sharesErasedBefore),
-			uint16(self.generation)<<8|uint16(self.maxSize), uint16(self.controlGeneration)<<8|uint16(self.controlSize), flags)
+			uint16(self.generation)<<8|uint16(self.maxSize), uint16(self.controlSize), flags)
 	}
 	for _, c := range s.listCertificates() {
 		words = append(words, uint16(c.subject), uint16(c.signers))

@@ -11,11 +11,11 @@ type member struct {
 	chain objectID
 	// executed is the largest tree that the member has executed in the generation of its chain.
 	executed objectID
-	// control is the tree that has created the stored control record, which the member saw at controlSize in controlGeneration.
+	// control is the tree that has created the stored control record, which the member saw at controlSize.
 	control objectID
 	// The member has erased the signing keys and the shares that precede these control records.
 	keysErasedBefore, sharesErasedBefore objectID
-	controlSize, controlGeneration       int8
+	controlSize                          int8
 	// generation is the highest that the member has signed or adopted.
 	generation int8
 	promise
@@ -25,8 +25,8 @@ type member struct {
 type promise struct {
 	isPromised bool
 	maxSize    int8
-	// changesMembers is set if one of them has other members or keys than its parent.
-	changesMembers bool
+	// memberships holds that of the epoch that each of them starts.
+	memberships membershipSet
 	// parentGeneration is that of the chain that the last of them ends.
 	parentGeneration int8
 }
@@ -46,6 +46,8 @@ type state struct {
 	certificateCount int8
 	// proposalCount is the number of recovery links that a correct member has signed.
 	proposalCount int8
+	// usedGenerations has a bit for each of those links, if the bounds set usesGenerationsOnce.
+	usedGenerations uint8
 }
 
 func (s *state) listCertificates() []certificate { return s.certificates[:s.certificateCount] }

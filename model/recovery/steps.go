@@ -51,11 +51,14 @@ func (m *model) visitSuccessors(s *state, k *knowledge, visit func(step, *state)
 		}
 		for _, proposal := range m.listProposals(chain) {
 			isNew := s.getSigners(proposal.id) == 0
-			if isNew && (s.proposalCount == m.proposalCount || !m.isReported(s, &proposal.link)) || !m.getQuorums(&proposal.link).getMembers().contains(index) || !m.signLink(self, k, &proposal.link) {
+			if isNew && (s.proposalCount == m.proposalCount || s.usedGenerations>>proposal.generation&1 == 1 || !m.isReported(s, &proposal.link)) || !m.getQuorums(&proposal.link).getMembers().contains(index) || !m.signLink(self, k, &proposal.link) {
 				continue
 			}
 			if isNew {
 				next.proposalCount++
+			}
+			if m.usesGenerationsOnce {
+				next.usedGenerations |= 1 << proposal.generation
 			}
 			next.addSignature(proposal.id, index)
 			finishStep("signs", proposal.id)
@@ -89,13 +92,16 @@ func (m *model) mayBeDecided(s *state, t *tree) bool {
 // isReported is all that the planner guarantees: a correct member of the parent chain has stored the control record of l with its
 // size, or has had it earlier.
 func (m *model) isReported(s *state, l *link) bool {
+	if m.listsOnlyPromisedMembers && !slices.ContainsFunc(s.members[:], func(self member) bool { return self.chain == l.parent.id && l.otherMemberships&^self.memberships == 0 }) {
+		return false
+	}
 	if l.parent.control.followsControl(l.control) && l.controlSize == l.control.size {
 		return true
 	}
 	return slices.ContainsFunc(s.members[:], func(self member) bool {
 		stored := m.trees[self.control]
 		return self.chain == l.parent.id && (stored == l.control && l.controlSize == self.controlSize ||
-			stored.followsControl(l.control) && l.controlSize == max(l.control.size, l.parent.getLastRecovery().start.size) && l.control.followsControl(l.parent.control) && !self.changesMembers)
+			stored.followsControl(l.control) && l.controlSize == max(l.control.size, l.parent.getLastRecovery().start.size) && l.control.followsControl(l.parent.control))
 	})
 }
 
@@ -153,7 +159,12 @@ func (m *model) addProposals(l link, controls []*tree) {
 	for _, l.control = range controls {
 		for l.controlSize = 0; l.controlSize <= l.maxSize; l.controlSize++ {
 			if l.controlSize == l.control.size || l.controlSize == l.parent.getLastRecovery().start.size || l.controlSize == l.parent.controlSize {
+				l.otherMemberships = 0
 				l.parent.proposals = append(l.parent.proposals, m.getEpoch(l))
+				// No promise names another membership before the second generation.
+				if l.otherMemberships = bothMemberships &^ l.getMemberships(); m.replacesMember && l.otherMemberships != 0 && l.generation > 1 {
+					l.parent.proposals = append(l.parent.proposals, m.getEpoch(l))
+				}
 			}
 		}
 	}

@@ -246,9 +246,14 @@ var mutants = []mutant{
 		"internal/testing/sim", "PromiseCoversTheLargest",
 	},
 	{
-		"a promise does not fix the members", "internal/replica/recovery/sign.go",
-		"case p.arePromisedMembersFixed() &&", "case false &&",
+		"a promise needs no quorum of its members", "internal/replica/recovery/sign.go",
+		"return !p.GetChain().RequiresQuorumOf(plan, members)", "return false",
 		"internal/testing/sim", "PromiseOfOtherMembers",
+	},
+	{
+		"a promise erases the key that its link replaces", "internal/replica/node/chain.go",
+		"n.keys.CompleteRevertibleRotation", "n.keys.CompleteRotation",
+		"internal/testing/sim", "ReturnsFromAReplacedLink",
 	},
 	{
 		"a promise allows two plans of one generation", "internal/replica/recovery/sign.go",
@@ -272,7 +277,7 @@ var mutants = []mutant{
 	},
 	{
 		"a recovery needs only a quorum of the ended epoch", "verify/recoverylink.go",
-		"{c.Latest(), &link.Next}", "{c.Latest()}",
+		"range c.ListRecoveryMemberships(&recovery.Plan)", "range c.ListRecoveryMemberships(&recovery.Plan)[:1]",
 		"verify", "InvalidRecoveryLinks",
 	},
 	{

@@ -147,6 +147,7 @@ class Recovery:
     kept_size: int
     max_size: int
     following: Membership
+    others: list[Membership]
     admin_threshold: int
     admin_keys: list[bytes]
     approvals: list[tuple[bytes, bytes]]
@@ -216,6 +217,12 @@ def read_head(reader: Reader) -> Head:
     )
 
 
+def read_other_members(reader: Reader, epoch: int) -> Membership:
+    start = reader.offset
+    reader.read_list(16, read_member)
+    return read_membership(Reader(b"\1" + epoch.to_bytes(8, "big") + reader.data[start : reader.offset] + b"\0"))
+
+
 def read_recovery(reader: Reader) -> Recovery:
     start = reader.offset
     reader.read_version()
@@ -231,12 +238,15 @@ def read_recovery(reader: Reader) -> Recovery:
     reader.read_fixed(2 + 5 * 8 + 2)  # parameters, last_member_id
     reader.read_bytes(32768)  # key_state
     reader.read_integer(8)  # control_size
-    reader.read_list(32, lambda learner: learner.read_fixed(2 + 32))
-    reader.read_list(32, lambda abandoned: abandoned.read_fixed(2))
+    reader.read_list(64, lambda learner: learner.read_fixed(2 + 32))
+    reader.read_list(64, lambda abandoned: abandoned.read_fixed(2))
+    others = reader.read_list(2, lambda fields: read_other_members(fields, epoch + 1))
     plan = reader.data[start : reader.offset]
     approvals = reader.read_list(64, lambda fields: (fields.read_fixed(32), fields.read_fixed(64)))
-    signatures = reader.read_list(32, read_cosignature)
-    return Recovery(plan, generation, parent, kept_size, max_size, following, threshold, admin_keys, approvals, signatures)
+    signatures = reader.read_list(64, read_cosignature)
+    return Recovery(
+        plan, generation, parent, kept_size, max_size, following, others, threshold, admin_keys, approvals, signatures
+    )
 
 
 def verify_inclusion(entry: bytes, index: int, proof: list[bytes], head: Head) -> None:
@@ -305,11 +315,12 @@ class Chain:
         require(len(approvers & set(recovery.admin_keys)) >= max(1, recovery.admin_threshold), "too few admins approve it")
 
         message = build_message(b"recovery-link", self.genesis_hash, recovery.encoded_plan)
-        keys = {member.member_id: member.signing_key for member in recovery.following.members + latest.membership.members}
+        memberships = [latest.membership, recovery.following, *recovery.others]
+        keys = {member.member_id: member.signing_key for listed in reversed(memberships) for member in listed.members}
         for member_id, signature in recovery.signatures:
             is_valid = member_id in keys and ed25519.verify(keys[member_id], message, signature)
             require(is_valid, f"recovery signature of member {member_id} is invalid")
-        for membership in (latest.membership, recovery.following):
+        for membership in memberships:
             signers = {member.member_id for member in membership.members} & {member_id for member_id, _ in recovery.signatures}
             require(len(signers) >= membership.get_quorum(), f"no quorum of epoch {membership.epoch} has signed the recovery")
 

@@ -50,6 +50,8 @@ type RecoveryStatus struct {
 	// Control is its latest control record, which it first saw in force at ControlSize.
 	Control     schema.ControlRecord
 	ControlSize int64
+	// PromisedMembers holds the members of the plans to which it is promised. It signs only a plan that needs a quorum of each list.
+	PromisedMembers []schema.MemberList
 }
 
 // Wire implements wire.Message.
@@ -70,6 +72,7 @@ func (m *RecoveryStatus) Wire(c *wire.Codec) {
 	wire.Optional(c, &m.AwaitedHead)
 	m.Control.Wire(c)
 	wire.Int64(c, &m.ControlSize)
+	wire.List(c, &m.PromisedMembers, schema.MaxRecoveryMemberLists)
 }
 
 // SignRecovery asks a member to sign a plan that the admins have approved. It needs neither enrolment nor a quorum.

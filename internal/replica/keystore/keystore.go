@@ -29,6 +29,8 @@ type Keys struct {
 	Signing  ed25519.PrivateKey
 	// Next is the key of a rotation that may already have been requested, or nil.
 	Next ed25519.PrivateKey
+	// Previous is the key that the link of a recovery has replaced, until its generation has a head, and otherwise nil.
+	Previous ed25519.PrivateKey
 	// Learner is set from a loss of data until a key generated afterwards is in force, the data is back, or a recovery names it.
 	Learner   *Learner
 	Threshold dkg.Secrets
@@ -58,12 +60,13 @@ func (l *Learner) Wire(c *wire.Codec) {
 // Wire implements the stored encoding.
 func (k *Keys) Wire(c *wire.Codec) {
 	wire.MarkedList(c, &k.RSAShares, "\xff", func() { wire.List(c, &k.RSAShares, maxRSAShares) })
+	wire.MarkedList(c, (*[]byte)(&k.Previous), "\xfe", func() { c.Bytes((*[]byte)(&k.Previous), ed25519.PrivateKeySize) })
 	c.Version(1)
 	k.Identity.Wire(c)
 	c.Bytes((*[]byte)(&k.Signing), ed25519.PrivateKeySize)
 	c.Bytes((*[]byte)(&k.Next), ed25519.PrivateKeySize)
-	if c.Decoding() && (len(k.Signing) != ed25519.PrivateKeySize || len(k.Next)%ed25519.PrivateKeySize != 0) {
-		c.Fail(fmt.Errorf("signing keys have %d and %d bytes, expected %d", len(k.Signing), len(k.Next), ed25519.PrivateKeySize))
+	if c.Decoding() && (len(k.Signing) != ed25519.PrivateKeySize || len(k.Next)%ed25519.PrivateKeySize != 0 || len(k.Previous)%ed25519.PrivateKeySize != 0) {
+		c.Fail(fmt.Errorf("signing keys have %d, %d and %d bytes, expected %d", len(k.Signing), len(k.Next), len(k.Previous), ed25519.PrivateKeySize))
 	}
 	wire.Optional(c, &k.Learner)
 	k.Threshold.Wire(c)
@@ -120,7 +123,7 @@ func Open(directory disk.FS, random io.Reader) (*Store, error) {
 	if err := wire.Unmarshal(encoded, &store.Keys); err != nil {
 		return nil, fmt.Errorf("read keys: %w", err)
 	}
-	store.Signing, store.Next = bytes.Clone(store.Signing), bytes.Clone(store.Next) // they alias data
+	store.Signing, store.Next, store.Previous = bytes.Clone(store.Signing), bytes.Clone(store.Next), bytes.Clone(store.Previous) // they alias data
 	return store, store.loadSuspectKey()
 }
 
@@ -189,9 +192,35 @@ func (s *Store) PrepareRotation() (err error) {
 
 // CompleteRotation makes Next the signing key and erases the old one. Call it only once the
 // boundary head that puts Next in force is durable.
-func (s *Store) CompleteRotation() error {
+func (s *Store) CompleteRotation() error { return s.activateNext(nil) }
+
+// CompleteRevertibleRotation is CompleteRotation for the link of a recovery, which a later one may replace. It keeps the old key in Previous.
+func (s *Store) CompleteRevertibleRotation() error { return s.activateNext(s.Signing) }
+
+// RevertRotation makes Previous the signing key again, and the rotation pending. Call it before the first vote in the
+// generation that has Previous in force.
+func (s *Store) RevertRotation() error {
 	keys := s.Keys
-	keys.Signing, keys.Next = keys.Next, nil
+	keys.Signing, keys.Next, keys.Previous = keys.Previous, keys.Signing, nil
+	if s.Learner != nil {
+		keys.Learner = &Learner{Mark: s.Learner.Mark}
+	}
+	return s.save(keys)
+}
+
+// ErasePrevious does nothing if Previous is nil.
+func (s *Store) ErasePrevious() error {
+	if s.Previous == nil {
+		return nil
+	}
+	keys := s.Keys
+	keys.Previous = nil
+	return s.save(keys)
+}
+
+func (s *Store) activateNext(previous ed25519.PrivateKey) error {
+	keys := s.Keys
+	keys.Signing, keys.Next, keys.Previous = keys.Next, nil, previous
 	if s.Learner != nil && s.Learner.NextIsNewer {
 		keys.Learner = nil
 	}

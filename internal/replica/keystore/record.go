@@ -19,7 +19,7 @@ type Record struct {
 	UnknownSize UnknownSize
 }
 
-// StoredControl is the latest control record that the member has executed or signed for.
+// StoredControl is the latest control record that the member has executed.
 type StoredControl struct {
 	// Record is nil until the first start.
 	Record *schema.ControlRecord
@@ -35,8 +35,8 @@ type Promise struct {
 	PlanDigest                   schema.Hash
 	// MaxSize is the largest of the plans that it has signed since it last voted.
 	MaxSize int64
-	// ChangesMembers is set if one of those plans has other members than the epoch that it ends.
-	ChangesMembers bool
+	// Members holds the members of the control record of each of those plans, without repeated sets of IDs.
+	Members []schema.MemberList
 }
 
 // UnknownSize identifies the signing key and the generation in which the member may have cosigned a head of any size.
@@ -55,7 +55,7 @@ func (r *Record) Wire(c *wire.Codec) {
 	wire.Uint64(c, &r.Promise.ParentGeneration)
 	r.Promise.PlanDigest.Wire(c)
 	wire.Int64(c, &r.Promise.MaxSize)
-	c.Bool(&r.Promise.ChangesMembers)
+	wire.List(c, &r.Promise.Members, schema.MaxRecoveryMemberLists)
 	r.UnknownSize.Key.Wire(c)
 	wire.Uint64(c, &r.UnknownSize.Generation)
 }
@@ -76,7 +76,7 @@ func (s *Store) SetRecord(record Record) error {
 }
 
 func (s *Store) scrubRecord() (wasDamaged bool, err error) {
-	if s.Record == (Record{}) {
+	if s.Record.Control.Record == nil && s.Record.Promise.Generation == 0 && s.Record.UnknownSize == (UnknownSize{}) {
 		return false, nil
 	}
 	return disk.ScrubFile(s.directory, RecordFileName, appendChecksum(wire.Marshal(&s.Record)), 0o600)

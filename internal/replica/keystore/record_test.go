@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"slices"
+	"reflect"
 	"testing"
 
 	"github.com/lomafreight/septet/internal/base/disk"
@@ -17,8 +18,9 @@ func TestRecordSurvivesPowerLossAndAFlippedBitAndIsScrubbed(t *testing.T) {
 	directory := memdisk.New(1)
 	store := testutil.Must(Create(directory, rand.Reader))
 	expected := Record{
-		Control: StoredControl{Record: &schema.ControlRecord{LastMemberID: 9, KeyState: []byte("keys")}, Generation: 1, Size: 2},
-		Promise: Promise{Generation: 3, PlanDigest: schema.Hash{4}, MaxSize: 5, ChangesMembers: true}, UnknownSize: UnknownSize{Key: store.Identity, Generation: 6},
+		Control:     StoredControl{Record: &schema.ControlRecord{LastMemberID: 9, KeyState: []byte("keys")}, Generation: 1, Size: 2},
+		Promise:     Promise{Generation: 3, PlanDigest: schema.Hash{4}, MaxSize: 5, Members: []schema.MemberList{{{ID: 7}}}},
+		UnknownSize: UnknownSize{Key: store.Identity, Generation: 6},
 	}
 	requireStored := func() {
 		t.Helper()
@@ -33,7 +35,7 @@ func TestRecordSurvivesPowerLossAndAFlippedBitAndIsScrubbed(t *testing.T) {
 	requireStored()
 
 	testutil.RequireNoError(t, directory.FlipBit(RecordFileName, 100))
-	if opened := testutil.Must(Open(directory, rand.Reader)); opened.LoadRecord() == nil || opened.Record != (Record{}) {
+	if opened := testutil.Must(Open(directory, rand.Reader)); opened.LoadRecord() == nil || !reflect.DeepEqual(opened.Record, Record{}) {
 		t.Fatalf("a corrupt file gives %+v, expected an error and the zero record", opened.Record)
 	}
 	if wasDamaged, err := store.Scrub(); !wasDamaged || err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"slices"
 
@@ -122,14 +123,36 @@ func (n *Node) checkExtension(extended *verify.Chain) bool {
 // every start, which completes a rotation that a crash interrupted.
 func (n *Node) adoptChain() {
 	n.startup.observeChain()
-	if n.keys.Next != nil && n.chain.Latest().ByKey(schema.PublicKeyOf(n.keys.Next)) != nil {
-		if n.signer.UpdateRSAShares(); n.stopOnError(n.keys.CompleteRotation()) {
-			return
-		}
-		n.logger.Info("rotated signing key", "key", schema.PublicKeyOf(n.keys.Signing))
+	if n.stopOnError(n.selectSigningKey()) {
+		return
 	}
 	n.peers.Update()
 	n.peers.StoreAddresses()
+}
+
+// selectSigningKey makes the key of the latest epoch the signing key. A later link may replace that of a recovery
+// and lack its rotation, so only handleCommit erases the key that such a link replaces.
+func (n *Node) selectSigningKey() error {
+	isInForce := func(key ed25519.PrivateKey) bool {
+		return key != nil && n.chain.Latest().ByKey(schema.PublicKeyOf(key)) != nil
+	}
+	var updateKeys func() error
+	switch last := n.chain.GetLastRecovery(); {
+	case isInForce(n.keys.Previous):
+		updateKeys = n.keys.RevertRotation
+	case !isInForce(n.keys.Next):
+		return nil
+	case last != nil && last.Plan.Epoch+1 == n.chain.Epoch():
+		updateKeys = n.keys.CompleteRevertibleRotation
+	default:
+		updateKeys = n.keys.CompleteRotation
+	}
+	n.signer.UpdateRSAShares()
+	err := updateKeys()
+	if err == nil {
+		n.logger.Info("rotated signing key", "key", schema.PublicKeyOf(n.keys.Signing))
+	}
+	return err
 }
 
 // isRetired reports whether the signing key was a member's in an earlier epoch and no longer is.

@@ -70,6 +70,9 @@ func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
 			return
 		}
 	}
+	if head.Seal.Generation == n.chain.Generation() && n.stopOnError(n.keys.ErasePrevious()) {
+		return
+	}
 	n.proposer.ObserveCommit(&head.Seal)
 	n.names.SetHead(head, n.committer.GetView().Names())
 	n.revocations.SignCommitted()

@@ -10,7 +10,7 @@ import (
 func (p *Participant) StoreControl() error {
 	view, record := p.Executor.GetView(), p.Keys.Record
 	stored, generation := &record.Control, p.GetChain().Generation()
-	if !p.isApplied(view) || p.arePromisedMembersFixed() && stored.Generation < generation {
+	if !p.isApplied(view) {
 		return nil
 	}
 	// A replica that replays its log passes through earlier records.
@@ -28,22 +28,9 @@ func (p *Participant) StoreControl() error {
 	return nil
 }
 
-// arePromisedMembersFixed reports whether this member has signed a plan that changes the members. If its link exists, only
-// a quorum of those members knows whether its epoch has a head, so every later plan must need their signatures too.
-func (p *Participant) arePromisedMembersFixed() bool {
-	return p.IsPromised() && p.Keys.Record.Promise.ChangesMembers
-}
-
 // getControl returns the latest control record that this member knows, from the key directory or the chain.
 func (p *Participant) getControl() keystore.StoredControl {
 	chain, known := p.GetChain(), p.Keys.Record.Control
-	if p.arePromisedMembersFixed() {
-		// The sizes of two branches do not compare. At this size the record replaces that of the link, and no later one.
-		if known.Generation < chain.Generation() {
-			known.Size = chain.GetLastRecovery().Plan.GetStartSize()
-		}
-		return known
-	}
 	if last := chain.GetLastRecovery(); last != nil && known.Generation < chain.Generation() {
 		known = keystore.StoredControl{Record: &last.Plan.Control, Generation: chain.Generation(), Size: last.Plan.ControlSize}
 	}

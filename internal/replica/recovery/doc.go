@@ -13,6 +13,7 @@
 //   - It signs a plan only if its log has never exceeded the plan's maximum size. Any two quorums share a correct member,
 //     so no committed head exceeds that size, and a lossless plan keeps every committed head.
 //   - It signs each generation once, in ascending order, and only on the latest epoch of its stored chain.
+//   - While it is promised, it signs only plans that need a quorum of the members of each plan that it has signed.
 //   - From its signature until the link, it signs no vote, cosignature or attestation, and releases no share.
 //   - A log, a WAL and every component in memory are of one generation: a link takes effect only when the replica opens.
 package recovery

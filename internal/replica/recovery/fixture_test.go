@@ -116,7 +116,7 @@ func (f *fixture) requireSignature(call *protocol.SignRecovery) {
 func (f *fixture) requireRefusal(call *protocol.SignRecovery, expected schema.RefusalCode, reason string) {
 	f.t.Helper()
 	promise := f.Participant.Keys.Record.Promise
-	if _, refusal := f.Sign(call); refusal == nil || refusal.Code != expected || !strings.Contains(refusal.Reason, reason) || f.Participant.Keys.Record.Promise != promise {
+	if _, refusal := f.Sign(call); refusal == nil || refusal.Code != expected || !strings.Contains(refusal.Reason, reason) || f.Participant.Keys.Record.Promise.PlanDigest != promise.PlanDigest {
 		f.t.Fatalf("generation %d gives the refusal %v, expected %q with %q, and no promise", call.Plan.Generation, refusal, expected, reason)
 	}
 }

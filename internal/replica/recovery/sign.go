@@ -20,7 +20,7 @@ func (p *Participant) Sign(call *protocol.SignRecovery) (*protocol.RecoverySigna
 	}
 	self := p.findSelf(plan)
 	if self == nil {
-		return nil, schema.Refuse(schema.NotFound, "the signing key of %s is a member's neither before nor after the recovery", p.Name)
+		return nil, schema.Refuse(schema.NotFound, "the signing key of %s is a member's neither in the ended epoch nor in the recovery", p.Name)
 	}
 	if p.Keys.Record.Promise.PlanDigest != plan.Digest() {
 		if refusal := p.checkNewPlan(call, self.ID); refusal != nil {
@@ -55,9 +55,11 @@ func (p *Participant) checkPlanFitsChain(call *protocol.SignRecovery) *schema.Re
 // findSelf returns the member as which this replica signs plan, or nil.
 func (p *Participant) findSelf(plan *schema.RecoveryPlan) *schema.Member {
 	ownKey := schema.PublicKeyOf(p.Keys.Signing)
-	for _, member := range slices.Concat(p.GetChain().Latest().Members, plan.Control.Members) {
-		if signer := p.GetChain().FindRecoverySigner(plan, member.ID); signer.SigningKey == ownKey {
-			return signer
+	for _, membership := range p.GetChain().ListRecoveryMemberships(plan) {
+		for _, member := range membership.Members {
+			if signer := p.GetChain().FindRecoverySigner(plan, member.ID); signer.SigningKey == ownKey {
+				return signer
+			}
 		}
 	}
 	return nil
@@ -68,6 +70,9 @@ func (p *Participant) checkNewPlan(call *protocol.SignRecovery, self schema.Memb
 	plan := &call.Plan
 	if signed := p.Keys.Record.Promise.Generation; plan.Generation <= signed {
 		return schema.Refuse(schema.Superseded, "%s has signed a recovery of generation %d, and this one has generation %d", p.Name, signed, plan.Generation)
+	}
+	if slices.ContainsFunc(p.listPromisedMembers(), func(members schema.MemberList) bool { return !p.GetChain().RequiresQuorumOf(plan, members) }) {
+		return schema.Refuse(schema.Conflict, "%s has signed a recovery with other members, and this one needs no quorum of them; create another recovery", p.Name)
 	}
 	if refusal := p.checkLoss(plan, self); refusal != nil {
 		return refusal
@@ -134,8 +139,6 @@ func (p *Participant) checkControl(call *protocol.SignRecovery, self schema.Memb
 		return schema.Refuse(schema.Conflict, "%s has a control record of size %d, and the recovery returns to that of size %d; create another recovery", p.Name, own.Size, plan.ControlSize)
 	case plan.ControlSize < chain.GetStartSize(chain.Epoch()) && p.changesMembers(plan) && !plan.Control.Equal(own.Record):
 		return schema.Refuse(schema.Conflict, "the recovery returns to members from before epoch %d; create another recovery", chain.Epoch())
-	case p.arePromisedMembersFixed() && !slices.Equal(plan.Control.Members, own.Record.Members):
-		return schema.Refuse(schema.Conflict, "%s has signed a recovery with other members; create one with its control record", p.Name)
 	case sharing != nil && slices.Contains(sharing.Holders(), self) && p.Keys.Threshold.HasErasedShares(sharing.ID):
 		return schema.Refuse(schema.Conflict, "a resharing has erased the shares of %s in sharing %d, so the recovered cluster could not sign; restore a later log; "+
 			"if none exists, the cluster needs a new genesis", p.Name, sharing.ID)
@@ -150,20 +153,25 @@ func (p *Participant) changesMembers(plan *schema.RecoveryPlan) bool {
 	return !slices.Equal(plan.Control.Members, p.GetChain().Latest().Members)
 }
 
-// storePromise also stores the plan's control record, since its link may exist from now on.
+// listPromisedMembers returns the members of each plan to which this member is promised. If the link of such a plan exists,
+// only a quorum of them knows whether its epoch has a head, so every later plan must need their signatures too.
+func (p *Participant) listPromisedMembers() []schema.MemberList {
+	if !p.IsPromised() {
+		return nil
+	}
+	return p.Keys.Record.Promise.Members
+}
+
 func (p *Participant) storePromise(plan *schema.RecoveryPlan) error {
-	record, own := p.Keys.Record, p.getControl()
-	promise := keystore.Promise{
-		Generation: plan.Generation, ParentGeneration: plan.ParentGeneration, PlanDigest: plan.Digest(),
-		MaxSize: plan.GetMaxSize(), ChangesMembers: p.changesMembers(plan),
-	}
+	record := p.Keys.Record
+	promise := keystore.Promise{Generation: plan.Generation, ParentGeneration: plan.ParentGeneration, PlanDigest: plan.Digest(), MaxSize: plan.GetMaxSize()}
 	if p.IsPromised() {
-		promise.MaxSize, promise.ChangesMembers = max(promise.MaxSize, record.Promise.MaxSize), promise.ChangesMembers || record.Promise.ChangesMembers
+		promise.MaxSize = max(promise.MaxSize, record.Promise.MaxSize)
 	}
-	if !plan.Control.Equal(own.Record) {
-		own.Size = plan.ControlSize
-	}
-	record.Promise, record.Control = promise, keystore.StoredControl{Record: &plan.Control, Generation: p.GetChain().Generation(), Size: own.Size}
-	p.observedView = nil
+	promise.Members = slices.DeleteFunc(slices.Clone(p.listPromisedMembers()), func(members schema.MemberList) bool {
+		return slices.EqualFunc(members, plan.Control.Members, func(a, b schema.Member) bool { return a.ID == b.ID })
+	})
+	promise.Members = append(promise.Members, plan.Control.Members)
+	record.Promise = promise
 	return p.Keys.SetRecord(record)
 }

@@ -169,20 +169,28 @@ func TestHeadAboveEveryPromisedPlanReleasesThePromise(t *testing.T) {
 // The link of the second plan may exist, and only a quorum of its members knows whether it has a head.
 func TestPromisedMembersOutlastALowerLink(t *testing.T) {
 	f := newFixture(t)
-	withheld, keptView := f.approve(f.planRecovery()), f.view
+	withheld := f.approve(f.planRecovery())
 	f.requireSignature(withheld)
-	f.Source.RotateKey(1)
-	f.executeSource()
-	changing := f.planRecovery()
-	changing.Plan.LostSize = f.largestLog.Size
-	f.requireSignature(f.approve(changing))
+	promised := slices.Clone(withheld.Plan.Control.Members)
+	promised[6].ID, promised[6].SigningKey = 8, schema.PublicKeyOf(verifytest.DeriveKey("r8"))
+	record := f.Participant.Keys.Record
+	record.Promise.Generation, record.Promise.Members = 2, append(record.Promise.Members, promised)
+	f.RequireNoError(f.Participant.Keys.SetRecord(record))
 
-	f.chain, f.view = f.buildChain(withheld), keptView
+	f.chain = f.buildChain(withheld)
 	f.restart()
-	third := f.planRecovery()
-	third.Plan.LostSize = f.chain.GetStartSize(f.chain.Epoch()) + 10
-	third.Plan.Control, third.Plan.ControlSize = withheld.Plan.Control, third.Plan.LostSize
-	f.requireRefusal(f.approve(third), schema.Conflict, "other members")
-	third.Plan.Control = changing.Plan.Control
-	f.requireSignature(f.approve(third))
+	for range 2 { // the second plan follows a signature of the first
+		call := f.planRecovery()
+		call.Plan.LostSize = f.chain.GetStartSize(f.chain.Epoch())
+		f.requireRefusal(f.approve(call), schema.Conflict, "other members")
+		forged := slices.Clone(promised)
+		forged[6].SigningKey = schema.PublicKeyOf(verifytest.DeriveKey("intruder"))
+		call.Plan.OtherMembers = []schema.MemberList{forged, promised} // the first list gives member 8 its key
+		f.requireRefusal(f.approve(call), schema.Conflict, "other members")
+		call.Plan.OtherMembers = call.Plan.OtherMembers[1:]
+		f.requireSignature(f.approve(call))
+	}
+	if actual := f.getStatus().PromisedMembers; len(actual) != 2 {
+		t.Errorf("the status has %d lists of promised members, expected 2", len(actual))
+	}
 }

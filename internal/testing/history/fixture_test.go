@@ -166,7 +166,7 @@ func (f *fixture) commitBoundary(entries ...[]byte) {
 func (f *fixture) commitRecovery(keptLog [][]byte, lostSize int64, approver byte, signerKeys ...byte) {
 	keptSize, next := int64(len(keptLog)), f.encodeMembership(0)[1+8:]
 	plan := encode(1, f.generation+1, f.generation, int64(len(f.links)), keptSize, hashEntries(keptLog).getTree(keptSize).Hash, lostSize, int64(0), 0,
-		next, 1, 1, getPublicKey(adminKey), uint16(1), int64(testLifetime), make([]byte, 32), uint16(7), uint16(0), keptSize, 0, 0)
+		next, 1, 1, getPublicKey(adminKey), uint16(1), int64(testLifetime), make([]byte, 32), uint16(7), uint16(0), keptSize, 0, 0, 0)
 	link := encode(0xff, plan, 1, getPublicKey(approver), ed25519.Sign(getPrivateKey(approver), buildMessage("recovery-approval", f.genesisHash, plan)), len(signerKeys))
 	for _, key := range signerKeys {
 		link = encode(link, uint16(key), ed25519.Sign(getPrivateKey(key), buildMessage("recovery-link", f.genesisHash, plan)))

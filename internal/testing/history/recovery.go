@@ -17,6 +17,7 @@ type recoveryPlan struct {
 	keptSize, lostSize           int64
 	replacesRoot                 bool
 	next                         *membership
+	others                       []*membership
 	admins                       admins
 	parameters                   parameters
 }
@@ -29,8 +30,11 @@ func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	p.keptSize, _, p.lostSize, _, p.replacesRoot = d.readInt64(), d.readHash(), d.readInt64(), d.readInt64(), d.readPresence()
 	p.next, p.admins, p.parameters = d.readMembersAndAuthority(epoch+1), d.readAdmins(), d.readParameters()
 	_, _, _ = d.readFixed(2), d.readBytes(32768), d.readInt64()
-	readList(d, 32, func(d *decoder) []byte { return d.readFixed(2 + 32) })
-	readList(d, 32, func(d *decoder) []byte { return d.readFixed(2) })
+	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2 + 32) })
+	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2) })
+	p.others = readList(d, 2, func(d *decoder) *membership {
+		return &membership{epoch: epoch + 1, members: readList(d, 16, (*decoder).readMember)}
+	})
 	if max(p.keptSize, p.lostSize) > maxTreeSize {
 		d.setError(fmt.Errorf("recovery keeps %d of %d entries, expected at most %d", p.keptSize, p.lostSize, maxTreeSize))
 	}
@@ -48,7 +52,7 @@ type signedRecovery struct {
 }
 
 func (d *decoder) readSignedRecovery() *signedRecovery {
-	return &signedRecovery{d.readRecoveryPlan(), readList(d, 64, (*decoder).readApproval), readList(d, 32, (*decoder).readCosignature)}
+	return &signedRecovery{d.readRecoveryPlan(), readList(d, 64, (*decoder).readApproval), readList(d, 64, (*decoder).readCosignature)}
 }
 
 // verifyRecovery checks the signatures of the link that ends the epoch of current.
@@ -66,11 +70,14 @@ func (c *chain) verifyRecovery(r *signedRecovery, current *membership) error {
 		return fmt.Errorf("%d admins approve the recovery, expected at least %d", approvalCount, r.admins.threshold)
 	}
 	message := buildMessage("recovery-link", c.genesisHash, r.encoded)
-	for _, signers := range []*membership{current, r.next} {
+	memberships := append([]*membership{current, r.next}, r.others...)
+	for index, signers := range memberships {
 		signerCount := 0
 		for _, signer := range signers.members {
-			if earlier, remains := current.findMember(signer.id); remains {
-				signer = earlier
+			for _, earlier := range slices.Backward(memberships[:index]) {
+				if member, isListed := earlier.findMember(signer.id); isListed {
+					signer = member
+				}
 			}
 			if slices.ContainsFunc(r.signatures, func(s cosignature) bool {
 				return s.memberID == signer.id && signer.key.verifySignature(message, s.signature)

@@ -128,5 +128,8 @@ func (s *Session) forgeRecoveryStatus(_ *frame, status *protocol.RecoveryStatus)
 		func() { status.LearnerNonce[0]++ },
 		func() { status.Control.Admins.Threshold, status.ControlSize = 1, math.MaxInt64 },
 		func() { status.ControlSize = math.MaxInt64 },
+		func() {
+			status.PromisedMembers = []schema.MemberList{status.Control.Members[1:], nil}[:1+status.LogSize%2]
+		},
 	)
 }

@@ -220,47 +220,6 @@ func TestSignerThatMissesTheLinkTruncatesWhenItReturns(t *testing.T) {
 	requireRecovered(t, workload, 2)
 }
 
-// Only r1 has executed a key rotation. A withheld link lacks it, and r1 to r3 have signed a later plan that has it. If the link of
-// that plan exists, a member has erased its key, so those three must insist on the rotation and the other four must accept it.
-func TestPromiseOfOtherMembersSurvivesALowerLink(t *testing.T) {
-	for name, signerCount := range map[string]int{"the lower link stalls": 3, "the lower link gets a head": 2} {
-		t.Run(name, func(t *testing.T) {
-			cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
-			holder, signers, rotating := cluster.Replicas[0], cluster.Replicas[:signerCount], cluster.Replicas[6]
-			workload.Submit(&schema.RequireRotation{Member: rotating.Name}, cluster.AdminKeys, nil)
-			require(t, cluster.RunUntil(time.Second, "the rotation is due", func() bool { return rotating.Node.CommittedView().IsRotationDue(7) }))
-			slot := rotating.Node.CommittedView().Seal().Slot
-			dropMessages(cluster, func(to *Replica, _ peermsg.Message, inner pbft.Message) bool {
-				vote, isVote := inner.(*pbft.Vote)
-				return to != holder && isCommitMessage(inner) && (!isVote || vote.Slot > slot)
-			})
-			require(t, cluster.RunFor(150*time.Millisecond))
-			for _, replica := range cluster.Replicas {
-				replica.LoseWAL()
-			}
-			cluster.Network.Intercept = nil
-			startAll(cluster.Replicas...)
-
-			first := editAndApprove(cluster, planRecovery(t, cluster, planner.Options{}), func(r *protocol.SignRecovery) { r.Plan.LostSize = r.Plan.Kept.Size + 10 })
-			link, rotated := collectSignatures(t, first, cluster.Replicas[1:]...), getRecoveryStatus(t, holder)
-			if slices.Equal(rotated.Control.Members, first.Plan.Control.Members) {
-				t.Fatalf("%s has not executed the rotation alone", holder.Name)
-			}
-			collectSignatures(t, editAndApprove(cluster, first, func(r *protocol.SignRecovery) {
-				r.Plan.Generation, r.Plan.LostSize, r.Plan.Control, r.Plan.ControlSize = 2, r.Plan.LostSize+1000, rotated.Control, rotated.ControlSize
-			}), signers...)
-			offerLinks([]schema.EpochLink{link}, cluster.Replicas...)
-			require(t, cluster.RunFor(2*time.Second))
-			if signerCount > 2 {
-				withoutRotation := planRecovery(t, cluster, planner.Options{ControlMember: rotating.Name})
-				requireRefusal(t, withoutRotation, "other members", signers...)
-				recoverCluster(t, cluster, planner.Options{ControlMember: holder.Name})
-			}
-			requireRecovered(t, workload, 2)
-		})
-	}
-}
-
 // The copy precedes the link, so a start applies that again, and its WAL lacks the votes of the new generation. It may be the longer log.
 func TestDataDirectoryFromBeforeARecoveryMakesALearner(t *testing.T) {
 	for name, batchCount := range map[string]int{"kept log": 0, "longer than the recovered log": 14} {

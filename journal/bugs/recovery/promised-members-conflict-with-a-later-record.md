@@ -1,28 +1,22 @@
-# A promise of other members can conflict with a later control record
+# A promise of other members could conflict with a later control record
 
-Open. It costs availability only. `model/check.sh` shows it as `known-deadlock`, in 11 steps; it has not been reproduced in the simulator.
+Fixed. It cost availability only. The model found it in 11 steps, and `sim.TestPromiseOfOtherMembersAdmitsALaterControlRecord` reproduces it.
 
 ## Execution
 
 1. A member executes a key rotation or a change of the members, whose link never forms. A recovery plan with that control record gets some signatures.
 2. The link of an earlier plan, which lacks the change, was withheld and now arrives. Its generation starts.
 3. The admins sign a third plan, on top of that link, with the record of step 1. Further members sign it, and so insist on those members.
-4. Meanwhile another member executes a batch of the new generation that changes the control record.
+4. Meanwhile other members execute a batch of the new generation that changes the control record, and lose it.
 
-The signers of step 3 refuse a plan with the record of step 4, and its executors refuse one with the record of step 1. If neither side and the
-undecided members are a quorum, no recovery completes. With seven correct members that needs three on each side; with two silent liars, one.
+The signers of step 3 refused a plan with the record of step 4, and its executors refused one with the record of step 1. With three on each side, or one and two silent liars, no recovery completed.
 
 ## Cause
 
-Two records of one branch are always ordered. A member that has signed for other members carries its record to another branch, where that no longer holds.
-[Two cheaper rules](../../recovery-model.md) removed the executions with two plans. This one needs three.
-
-## Workaround
-
-Give `--control-from` a member of the larger side, and `--abandon` the other side, if that has at most two members.
+Two records of one branch are always ordered. A member that had signed for other members carried its record to another branch, where that no longer holds.
+The carried record was also fragile: a restart replaced it by the executed one if the log was longer than the plan's control size, and the member then forgot those members.
 
 ## Fix
 
-Do not carry the record. A promise keeps only the memberships that the member has signed for, a plan lists those, and its link needs a quorum of each. Keys are then erased
-only under a head of the chain's generation. The model of commit "Model the recovery link exhaustively" has these rules. It held in 8,684,854 states with three generations, and in 21,173,592 with
-three plans and a change of the members after a recovery. It changes the link's format, every verifier and the time of each key's erasure.
+A promise keeps only the members of each plan, apart from the control record. A later plan lists them as `other_members`, and its link needs a quorum of them.
+That plan may lack a key rotation of a link that it replaces, so a member keeps the replaced key until the generation has a head. [recovery-as-a-link.md](../../recovery-as-a-link.md#overlapping-plans-with-other-members) has the options.
