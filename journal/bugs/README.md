@@ -52,7 +52,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A restored member ignored a stored address that another member had in the mirror](recovery/operator-restore-ignores-reused-addresses.md)
 - [`group set` gave its services to an operator's hosts from state version 1](recovery/operator-takeover-after-upgrade.md)
 - [A power loss hid the end of a dropped branch](recovery/power-loss-understates-lost-size.md)
-- [A promise of other members can conflict with a later control record](recovery/promised-members-conflict-with-a-later-record.md)
+- [A promise of other members could conflict with a later control record](recovery/promised-members-conflict-with-a-later-record.md)
 - [`recover` advised flags that could not help](recovery/recover-advises-futile-flags.md)
 - [`recover` reads a receipt from a pipe twice](recovery/recover-reads-piped-receipt-twice.md)
 - [A recovery waits for a clock offset that has been corrected](recovery/recover-waits-for-corrected-clock.md)
