@@ -24,14 +24,14 @@ It has four members, of which one signs anything, and a fifth machine for a repl
 | Bounds | States in CI | With `-deep` |
 |---|---|---|
 | `losses`: two entries, two generations, three plans | 664,067 | 9,738,257 |
-| `keys`: a resharing and a key rotation | 369,161 | 1,906,528, safety only |
+| `keys`: a resharing and a key rotation | 471,141 | 2,207,696 |
 | `three-plans`: a key rotation and three plans | 456,329 | |
-| `members`: a replacement | 916,970 | 9,426,002, safety only |
-| `three-generations`: a replacement, and only plans that keep nothing | 4,815,245 | 6,994,916 |
-| `three-generations-of-shares`: the same with a resharing | 71,989 | |
+| `members`: a replacement | 1,759,783 | 21,256,870 |
+| `three-generations`: a replacement, and only plans that keep nothing, one for each generation | 10,219,052 | 29,319,215 |
+| `three-generations-of-shares`: the same with a resharing | 74,670 | |
 | `old-key-directories`: no recorded sizes | 217,677 | 1,228,329 |
 
-Each of 24 weakened variants fails, after 1 to 11 steps; `go run ./model/recovery -traces` prints them. All checks together take 75 s of processor time.
+Each of 24 weakened variants fails, after 1 to 11 steps; `go run ./model/recovery -traces` prints them. `three-generations` is the longest check, at about 2 minutes of one core on a loaded machine.
 
 ## What it found
 

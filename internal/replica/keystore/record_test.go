@@ -3,8 +3,8 @@ package keystore
 import (
 	"bytes"
 	"crypto/rand"
-	"slices"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/lomafreight/septet/internal/base/disk"
