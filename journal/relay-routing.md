@@ -80,7 +80,28 @@ That was not enough. At full size the windowed start then made no dial of a repl
 hosts each, fell seconds behind, and every host took its own late timers for failures of its relays. It issued 322,737 certificates in 193 s, with 18 million datagrams and 3.1 million dials, and live hosts were
 marked. A timer that fires late now starts no third relay, and [heartbeats](heartbeat-paths.md) follow the same rule. A real host has a loop of its own, but a starved one should not add load either.
 
-The price is that relays which all lie can hold a request of a fleet with 30 relays for up to five minutes. A certificate's expiry and a command's deadline still shorten that.
+The price was that relays which all lied could hold a request of a fleet with 30 relays for up to five minutes, and a CRL for 80 s.
+
+## The replicas say when to come
+
+All those delays guessed at something that the replicas know. The log's growth was no evidence either: peak churn alone adds over 1,000 entries a second.
+
+| Option | Verdict |
+|---|---|
+| A higher rate in the verified heads | A backlog on slow machines stays below any rate, and heads say nothing of handshakes. |
+| A bit in the acknowledgements of heartbeats | Free, but commands and enrolling hosts send none. |
+| A token bucket of admissions at each replica | A relay can empty it with datagrams. And a host needs tokens of f+1 members, so under contention nearly all are wasted. |
+| **A datagram asks for the load, and f+1 light ones admit the call** | Chosen. It has no state for a flood to use up, and the accepted connections feed back into the answer. |
+
+A host asks one replica first, and all only if that one reports a light load or is silent. So a backlog of 30 s costs a host about five datagrams, however many calls it has.
+The distinction of silent and responding relays, the factor for handshakes and the check of heads are deleted. Timers remain for networks without UDP, and for relays that cause the load themselves.
+
+| In the simulator, with relays that all lie | Before | Now, as the tests require |
+|---|---|---|
+| A renewal behind 16 relays | up to 160 s | 5.5 s; 10 s with two replicas that claim load; 125 s without UDP or with all loaded |
+| A CRL behind three relays, with two silent replicas | within a minute | 15 s |
+
+A relay that withheld only heartbeats got them back every 30 s, since each sync that it served reset the doubling of its penalty. Demotions now have a count of their own.
 
 ## Relays fail together
 

@@ -10,13 +10,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A Network opens a host's connections, and carries its datagrams.
-type Network interface {
-	peers.Network
-	// SendDatagram is that of heartbeat.Cluster.
-	SendDatagram(scope *sched.Scope, address string, payload []byte, receive func(answer []byte))
-}
-
 func (c endpointCluster) HasRelays() bool { return c.Peers.HasRelays() }
 
 func (c endpointCluster) ForwardHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, rank int, done func(*protocol.HeartbeatReply)) (demote func()) {

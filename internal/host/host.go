@@ -31,7 +31,7 @@ import (
 // Config configures a Host. Package client documents the settings that it shares.
 type Config struct {
 	Scheduler sched.Scheduler
-	Network   Network
+	Network   peers.Network
 	// Storage may be nil.
 	Storage statefile.Storage
 	// Entropy must be unpredictable in a process. It is read on the loop, and by New.
@@ -71,7 +71,7 @@ type Host struct {
 	Renewals    *renewal.Set
 	Endpoints   *reconcile.Reconciler
 
-	network         Network
+	network         peers.Network
 	sendsHeartbeats bool
 }
 

@@ -22,7 +22,7 @@ const (
 	datagramAccount = "datagrams"
 )
 
-// serveDatagrams answers heartbeats on the UDP port of address until the replica stops. Without that port, the hosts
+// serveDatagrams answers heartbeats and load probes on the UDP port of address until the replica stops. Without that port, the hosts
 // whose relays fail connect over TCP.
 func (p *process) serveDatagrams(address net.Addr) {
 	tcpAddress, _ := address.(*net.TCPAddr)
@@ -35,7 +35,7 @@ func (p *process) serveDatagrams(address net.Addr) {
 		<-p.ctx.Done()
 		_ = socket.Close()
 	})
-	p.background.Go(func() { answerDatagrams(socket, p.recordRows) })
+	p.background.Go(func() { answerDatagrams(socket, p.recordRows, p.node.GetLoad) })
 }
 
 // recordRows returns nil if the replica stops.
@@ -65,7 +65,7 @@ func listenForDatagrams(address *net.UDPAddr) (net.PacketConn, error) {
 }
 
 // answerDatagrams returns once socket is closed.
-func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.HeartbeatRow) []protocol.HeartbeatAck) {
+func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.HeartbeatRow) []protocol.HeartbeatAck, getLoad func() protocol.Load) {
 	batches, received := ipv4.NewPacketConn(socket), make([]ipv4.Message, datagramBatchSize) // Its batch calls serve both families.
 	for index := range received {
 		received[index] = ipv4.Message{Buffers: [][]byte{make([]byte, heartbeat.MaxDatagramLength)}, OOB: ipv6.NewControlMessage(ipv6.FlagDst)}
@@ -76,20 +76,23 @@ func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.Heartbeat
 			return
 		}
 		var columns []*heartbeat.Column
-		var answers []ipv4.Message
+		var answers, columnAnswers []ipv4.Message
 		for _, message := range received[:max(count, 0)] {
-			if column := heartbeat.ParseDatagram(message.Buffers[0][:message.N]); column != nil {
-				columns, answers = append(columns, column), append(answers, ipv4.Message{Addr: message.Addr, OOB: message.OOB[:message.NN]})
+			payload, answer := message.Buffers[0][:message.N], ipv4.Message{Addr: message.Addr, OOB: message.OOB[:message.NN]}
+			if column := heartbeat.ParseDatagram(payload); column != nil {
+				columns, columnAnswers = append(columns, column), append(columnAnswers, answer)
+			} else if load := protocol.AnswerLoadProbe(payload, getLoad()); load != nil {
+				answer.Buffers = [][]byte{load}
+				answers = append(answers, answer)
 			}
 		}
-		if len(columns) == 0 {
-			continue
+		if len(columns) > 0 {
+			for index, payload := range heartbeat.AnswerDatagrams(columns, recordRows) {
+				columnAnswers[index].Buffers = [][]byte{payload}
+				answers = append(answers, columnAnswers[index])
+			}
 		}
-		payloads := heartbeat.AnswerDatagrams(columns, recordRows)
-		for index := range payloads {
-			answers[index].Buffers = payloads[index : index+1]
-		}
-		for answers = answers[:len(payloads)]; len(answers) > 0; {
+		for len(answers) > 0 {
 			sentCount, _ := batches.WriteBatch(answers, 0)
 			answers = answers[max(sentCount, 1):] // An answer that fails is lost, as on the network.
 		}

@@ -27,7 +27,7 @@ func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
 				acks = append(acks, protocol.HeartbeatAck{row[0]})
 			}
 			return acks
-		})
+		}, func() protocol.Load { return protocol.LoadLight })
 		conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", fmt.Sprint(addresses[1], ":", socket.LocalAddr().(*net.UDPAddr).Port)))
 		t.Cleanup(func() { _ = conn.Close() })
 		testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -38,6 +38,10 @@ func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
 		actual = actual[:testutil.Must(conn.Read(actual))]
 		if expected := wire.Marshal(&heartbeat.ColumnAcks{Round: 5, Acks: []protocol.HeartbeatAck{{1}, {2}}}); string(actual) != string(expected) {
 			t.Errorf("%v: the first answer is %x, expected %x", addresses, actual, expected)
+		}
+		testutil.Must(conn.Write(protocol.EncodeLoadProbe(9)))
+		if load, isValid := protocol.ParseLoadAnswer(actual[:testutil.Must(conn.Read(actual))], 9); !isValid || load != protocol.LoadLight {
+			t.Errorf("%v: the load is %d with validity %t, expected %d", addresses, load, isValid, protocol.LoadLight)
 		}
 	}
 }

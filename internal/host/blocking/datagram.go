@@ -8,7 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 )
 
-// SendDatagram implements host.Network with one socket for each exchange, so a host that needs none holds none.
+// SendDatagram implements peers.Network with one socket for each exchange, so a host that needs none holds none.
 func (n *network) SendDatagram(scope *sched.Scope, address string, payload []byte, receive func(answer []byte)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	scope.OnCancel(cancel)

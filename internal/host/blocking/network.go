@@ -8,7 +8,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -29,7 +28,7 @@ type network struct {
 }
 
 // NewNetwork returns the sockets of hosts that run on loop without a Client.
-func NewNetwork(loop *sched.Loop, dialer transport.Dialer) host.Network {
+func NewNetwork(loop *sched.Loop, dialer transport.Dialer) peers.Network {
 	return &network{loop: loop, dialer: dialer}
 }
 

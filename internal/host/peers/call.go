@@ -20,9 +20,6 @@ type Options struct {
 	// WaitsAtRelays counts any refusal from the verification of a relay's reply as temporary. It is for a reply that
 	// correct relays cannot supply during an outage.
 	WaitsAtRelays bool
-	// IsResultProven is set if a running quorum has just proven that the result exists. Relays that claim an outage or a
-	// backlog then hold the call no longer than silent ones.
-	IsResultProven bool
 	// IsRedundant sends a request to f+1 replicas, or two relays, at once.
 	IsRedundant bool
 	// HedgesEarly dials all replicas once f+1 handshakes are unanswered.

@@ -73,8 +73,8 @@ type Connection struct {
 	lastID   uint64
 	pending  map[uint64]*exchange
 	held     []*exchange
-	// usedAt is the time of the last exchange's start, and heardAt that of the last frame.
-	usedAt, heardAt time.Duration
+	// usedAt is the time of the last exchange's start.
+	usedAt time.Duration
 	// unansweredSince is the time of the first message since the last frame, if isUnanswered is set.
 	unansweredSince time.Duration
 	isUnanswered    bool
@@ -177,7 +177,7 @@ func (c *Connection) HandleClose(err error) {
 
 // HandleFrame implements Handler.
 func (c *Connection) HandleFrame(frame *protocol.Frame) {
-	c.isUnanswered, c.heardAt = false, c.set.env.Now()
+	c.isUnanswered = false
 	for _, reply := range frame.Unpack() {
 		if e := c.pending[reply.CallID]; e != nil { // Otherwise the exchange was cancelled.
 			e.handleReply(reply.Message)

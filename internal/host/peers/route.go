@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
-	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
-	"github.com/lomafreight/septet/schema"
 )
 
 // Any number of relays may be faulty, so a call ViaRelays reaches the replicas in bounded time whatever they do. Yet a
@@ -23,15 +21,13 @@ const (
 	relaySilenceTimeout = 750 * time.Millisecond
 	// minRelayHedgeDelay lets a relay hedge its own call to a distant replica, before a read goes to the next relay.
 	minRelayHedgeDelay = 500 * time.Millisecond
-	// A call that the relays have not served for minFallbackDelay is stalled. It goes to the replicas after once to twice
-	// silenceDelayPerRelay for each relay of the fleet, or stallDelayPerRelay if one responds. The number of relays stands for
-	// that of the hosts, so those reach the replicas at a bounded rate, and a small fleet at once.
-	minFallbackDelay                         = 2500 * time.Millisecond
-	silenceDelayPerRelay, stallDelayPerRelay = 600 * time.Millisecond, 5 * time.Second
-	maxCountedRelays                         = 30
-	// A log that grows by minBacklogRate entries a second shows a backlog. The delay is then at least that of
-	// maxRelays, in which the replicas serve a whole fleet, even for a call near its deadline.
-	minBacklogRate = 1000
+	// A call that the relays have not served for once to twice stallDelay goes to the replicas once those report a light load.
+	stallDelay = 2500 * time.Millisecond
+	// Datagrams may be blocked. So it also goes there unless they report a heavy load, near a final deadline, or after once to twice
+	// fallbackDelayPerRelay for each relay of the fleet. The number of relays stands for that of the hosts.
+	fallbackDelayPerRelay = 4 * time.Second
+	// Faulty relays may cause the load, so it goes there in any case after once to twice maxFallbackDelay.
+	maxFallbackDelay = time.Minute
 	// After the replicas have served a call that the relays did not, calls go to both for twice as long as that has
 	// lasted, within these bounds.
 	minBypassDuration, maxBypassDuration = 10 * time.Second, 5 * time.Minute
@@ -57,8 +53,6 @@ type relayHealth struct {
 	records []*relayRecord
 	// unservedSince is nil before the first timeout of a request. See unserved.go.
 	unservedSince map[requestSubject]*time.Duration
-	// headFetch gets a head from the preferred relay.
-	headFetch env.SharedOperation
 }
 
 type relayRecord struct {
@@ -102,17 +96,13 @@ type relayedCall struct {
 	waitStart time.Duration
 	// failed holds the relays that have failed the call other than by a claim of load.
 	failed []*Peer
-	// startHead is the host's head at the start of the call, or nil.
-	startHead *schema.Head
-	// awaitsHandshake is set if the call has started without a connection.
-	awaitsHandshake bool
 	// isBypassing is set if the replicas were called from the start.
 	isBypassing bool
 }
 
 func (c *call) callRelays() {
 	relays, now := &c.set.relays, c.startedAt
-	r := &relayedCall{record: relays.getRecord(c.message), startHead: c.set.config.Trust.GetHead(), policy: &calling.Call[*Peer]{
+	r := &relayedCall{record: relays.getRecord(c.message), policy: &calling.Call[*Peer]{
 		Send: c.sendAttempt, IsRedundant: c.options.IsRedundant, MinTimeout: cmp.Or(c.options.MinTimeout, minRelayHedgeDelay),
 	}}
 	if request, isSubmit := c.message.(*protocol.Submit); isSubmit {
@@ -132,8 +122,7 @@ func (c *call) callRelays() {
 		r.isBypassing = true
 		c.callReplicas()
 	default:
-		r.awaitsHandshake = c.set.findConnectedRelay() == nil
-		c.scope.After(c.limitFallbackDelay(minFallbackDelay), c.handleStall)
+		c.scope.After(c.limitFallbackDelay(backoff.Draw(c.set.env.Random, stallDelay, 2*stallDelay)), c.handleStall)
 	}
 }
 
@@ -146,60 +135,32 @@ func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
 	return delay - elapsed
 }
 
-// areRelaysSilent is false once a relay has sent any frame since the start of the call, and so claims that the replicas cause the delay.
-func (c *call) areRelaysSilent() bool {
-	return c.options.IsResultProven || !slices.ContainsFunc(c.set.relays.peers, func(p *Peer) bool { return p.connection != nil && p.connection.heardAt > c.startedAt })
-}
-
-// drawStallDelay returns the time until the stall has lasted once to twice duration. A final deadline shortens it if mayShorten is set.
-func (c *call) drawStallDelay(duration time.Duration, mayShorten bool) time.Duration {
-	end := min(c.relayed.waitStart, c.relayed.record.stalledSince) + backoff.Draw(c.set.env.Random, duration, 2*duration)
-	if mayShorten && c.scope.IsDeadlineFinal() {
-		return c.limitFallbackDelay(end - c.startedAt)
-	}
-	return end - c.set.env.Now()
-}
-
 // handleStall schedules the fallback to the replicas.
 func (c *call) handleStall() {
-	relayCount := min(c.set.relays.knownCount, maxCountedRelays)
-	if c.relayed.record.markStalled(c.startedAt); !c.areRelaysSilent() {
-		c.scope.After(c.drawStallDelay(stallDelayPerRelay*time.Duration(max(relayCount, maxRelays)), false), c.fallBackToReplicas)
-		c.scope.After(c.drawStallDelay(stallDelayPerRelay*time.Duration(relayCount), true), c.fallBackUnlessBacklogged)
-		return
+	s, r := c.set, c.relayed
+	r.record.markStalled(c.startedAt)
+	s.awaitLightLoad(c.scope, c.fallBackToReplicas)
+	drawEnd := func(duration time.Duration) time.Duration {
+		return min(r.waitStart, r.record.stalledSince) + backoff.Draw(s.env.Random, duration, 2*duration)
 	}
-	if c.relayed.awaitsHandshake && len(c.exchanges) > 0 {
-		relayCount *= calling.QueueTimeoutFactor
+	c.scope.After(drawEnd(maxFallbackDelay)-s.env.Now(), c.fallBackToReplicas)
+	if end := drawEnd(fallbackDelayPerRelay * time.Duration(s.relays.knownCount)); c.scope.IsDeadlineFinal() {
+		c.scope.After(c.limitFallbackDelay(end-c.startedAt), c.fallBackUnlessLoadIsHeavy)
+	} else {
+		c.scope.After(end-s.env.Now(), c.fallBackUnlessLoadIsHeavy)
 	}
-	c.scope.After(c.drawStallDelay(silenceDelayPerRelay*time.Duration(relayCount), true), func() {
-		if c.areRelaysSilent() {
-			c.fallBackToReplicas()
-		} else {
-			c.handleStall()
-		}
-	})
 }
 
-// fallBackUnlessBacklogged calls the replicas unless verified heads show that those have been busy since the start of the call.
-func (c *call) fallBackUnlessBacklogged() {
-	s, earlier, relay := c.set, c.relayed.startHead, c.set.findConnectedRelay()
-	if earlier == nil || relay == nil || c.policy != nil {
-		c.fallBackToReplicas()
+func (c *call) fallBackUnlessLoadIsHeavy() {
+	if c.policy != nil {
 		return
 	}
-	s.relays.headFetch.Join(c.scope, func(done func(error)) {
-		scope := s.env.Lifetime.WithTimeout(min(relaySilenceTimeout, (s.env.Now()-c.startedAt)/8))
-		relay.connection.Session.SyncChain(scope, func(err error) {
-			scope.Close()
-			done(err)
-		})
-	}, func(error) {
-		latest := s.config.Trust.GetHead()
-		// A relay's head may be a second old, so it need cover only half of the wait.
-		if period := max((s.env.Now()-c.startedAt)/2, latest.Seal.Age-earlier.Seal.Age); float64(latest.Size-earlier.Size) < minBacklogRate*period.Seconds() {
+	timeout := min(loadProbeTimeout, (c.set.env.Now()-c.startedAt)/8)
+	c.set.pollLoads(c.scope, c.set.listProbeAddresses(), timeout, func(load protocol.Load) bool { return load == protocol.LoadHeavy }, func(isHeavy bool) {
+		if !isHeavy {
 			c.fallBackToReplicas()
 		}
-	}, func() {})
+	})
 }
 
 // findConnectedRelay returns the most preferred one, or nil.
@@ -244,4 +205,4 @@ func (c *call) observeAttempt(peer *Peer, err error) {
 }
 
 // DemoteRelay makes calls avoid a relay whose answer, or lack of one, has turned out to be its own fault.
-func (s *Set) DemoteRelay(relay *Peer) { s.relays.caller.ReportFailure(relay, calling.ErrInvalidReply) }
+func (s *Set) DemoteRelay(relay *Peer) { s.relays.caller.Demote(relay) }

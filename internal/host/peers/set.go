@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/quorum"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/statefile"
 	"github.com/lomafreight/septet/internal/host/trust"
@@ -20,11 +21,13 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// A Network opens a host's connections.
+// A Network opens a host's connections, and carries its datagrams.
 type Network interface {
 	// Dial returns at once. The methods of handler run on the loop, and none runs before Dial has returned.
 	// A loaded peer may decline a hedge that is not nil, with transport.ErrHandshakeRefused.
 	Dial(address string, hostKey ed25519.PrivateKey, handler Handler) Socket
+	// SendDatagram sends payload to address, and passes the first answer to receive, unless scope is cancelled before.
+	SendDatagram(scope *sched.Scope, address string, payload []byte, receive func(answer []byte))
 }
 
 // A Socket is one connection. Its methods do not block.
@@ -71,10 +74,11 @@ type Set struct {
 	caller   *calling.Caller[*Peer]
 	replicas []*Peer
 	// editRank, unless nil, changes the preference for a member.
-	editRank func(*calling.Replica[*Peer], *schema.Member)
-	relays   relaySet
-	probe    quorumProbe
-	counters struct{ dials, submits, hedges, probes, relayDials atomic.Int64 }
+	editRank  func(*calling.Replica[*Peer], *schema.Member)
+	relays    relaySet
+	probe     quorumProbe
+	loadWatch loadWatch
+	counters  struct{ dials, submits, hedges, probes, relayDials atomic.Int64 }
 }
 
 // New returns a Set without connections. It reads the relay file, so a Set with a Storage must precede the start of the loop.

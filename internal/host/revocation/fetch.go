@@ -103,9 +103,6 @@ func (t *Tracker) buildQuery(minIndex int64, base *List) *query {
 // fetchList gets a CRL with an index of at least minIndex, as a patch to the held one, and returns the newer of the two.
 func (t *Tracker) fetchList(scope *sched.Scope, minIndex int64, options peers.Options, done func(*List, error)) {
 	options.Route, options.MinTimeout = peers.ViaRelays, hedgeDelay
-	if index, _ := t.lookUpAnnouncedIndex(); index > 0 && index >= minIndex {
-		options.IsResultProven = true
-	}
 	if t.config.IsRelay {
 		options.MinTimeout = relayHedgeDelay
 	}

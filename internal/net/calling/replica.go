@@ -26,8 +26,9 @@ const (
 
 	// A replica is ranked last for dialCost after a failure that a correct one may have, and for
 	// faultPenalty after any other. Consecutive penalties double up to maxDoublings times.
-	faultPenalty = 30 * time.Second
-	maxDoublings = 5
+	faultPenalty   = 30 * time.Second
+	maxDoublings   = 5
+	demotionMemory = 10 * time.Minute
 )
 
 // A Distance is a replica's class of preference.
@@ -102,6 +103,9 @@ type replicaState[K comparable] struct {
 	err                  error
 	failedAt, penaltyEnd time.Duration
 	penaltyCount         int
+	// demotionCount counts the calls of Demote, each within demotionMemory of the last, at demotedAt. No result clears it.
+	demotionCount int
+	demotedAt     time.Duration
 }
 
 // SetReplicas replaces the replicas. One that stays keeps its record, and the budget covers a dial of
@@ -199,6 +203,19 @@ func (c *Caller[K]) ReportFailure(key K, err error) {
 		c.recordFailure(r, err, false, false)
 		c.scheduleDispatch(c.getNow())
 	}
+}
+
+// Demote abandons a replica that has failed one type of call. It may serve the others, so the penalty doubles despite their results.
+func (c *Caller[K]) Demote(key K) {
+	r, now := c.findReplica(key), c.getNow()
+	if r == nil {
+		return
+	}
+	if now > r.demotedAt+demotionMemory {
+		r.demotionCount = 0
+	}
+	r.penaltyCount, r.demotionCount, r.demotedAt = max(r.penaltyCount, r.demotionCount), r.demotionCount+1, now
+	c.ReportFailure(key, ErrInvalidReply)
 }
 
 // recordFailure takes any error but a permanent refusal, which says nothing against the replica.

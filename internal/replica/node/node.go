@@ -115,6 +115,7 @@ type Node struct {
 	sizeMarks       *sizeMarks
 	checkpointReads checkpointReads
 	lag             lagDetector
+	loadMeter       loadMeter
 
 	activationTimers activationTimers
 
@@ -144,6 +145,7 @@ func Open(config Config) (*Node, error) {
 // Start connects to the peers and continues the start path.
 func (n *Node) Start() {
 	n.startLiveness()
+	n.startLoadMeter()
 	n.names = n.newNameServer()
 	if n.isKeyChainStale {
 		n.openFailure = cmp.Or(n.openFailure, n.keys.WriteChain(n.chain))

@@ -1,13 +1,15 @@
 package sim
 
 import (
+	"cmp"
+
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
-// SendDatagram implements host.Network.
+// SendDatagram implements peers.Network.
 func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload []byte, receive func([]byte)) {
 	client, cluster := p.client, p.client.cluster
 	client.DatagramCount++
@@ -35,6 +37,9 @@ func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload 
 // answerDatagram returns no answer or one. The rows pass through a session of key, so that a liar's behaviours apply.
 func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte {
 	p.chargeMessage(len(payload))
+	if answer := protocol.AnswerLoadProbe(payload, cmp.Or(p.replica.ClaimedLoad, p.node.GetLoad())); answer != nil {
+		return [][]byte{answer}
+	}
 	return heartbeat.AnswerDatagrams([]*heartbeat.Column{heartbeat.ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) (acks []protocol.HeartbeatAck) {
 		session := p.inbox.NewSession(key, func(frame protocol.Frame) {
 			acks = make([]protocol.HeartbeatAck, len(rows))

@@ -115,7 +115,7 @@ func TestHostsAreServedWhileAllRelaysLie(t *testing.T) {
 				r.Lie(behaviour)
 			}
 			require(t, cluster.RunFor(10*time.Second))
-			require(t, workload.Drain(90*time.Second))
+			require(t, workload.Drain(15*time.Second))
 			if workload.FailedLookups > 0 {
 				t.Errorf("%d lookups have failed, expected 0", workload.FailedLookups)
 			}

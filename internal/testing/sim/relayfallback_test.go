@@ -6,13 +6,70 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/host"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
-// The relays withhold each certificate. The first two timeouts of a renewal are shorter than the delay of the fallback.
+// The relays withhold each certificate. The first timeout of a renewal is shorter than the longest delay of the fallback.
 func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
-	cluster, workload := bootWithRelays(t, make([]int, 16)...)
+	for name, test := range map[string]struct {
+		heavyCount     int
+		dropsDatagrams bool
+		timeout        time.Duration
+	}{
+		"light load":        {timeout: 5500 * time.Millisecond},
+		"two replicas lie":  {heavyCount: 2, timeout: 10 * time.Second},
+		"without datagrams": {dropsDatagrams: true, timeout: 125 * time.Second},
+		"heavy load":        {heavyCount: 7, timeout: 125 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootWithRelays(t, make([]int, 16)...)
+			cluster.DropsDatagrams = test.dropsDatagrams
+			for _, replica := range cluster.Replicas[:test.heavyCount] {
+				replica.ClaimedLoad = protocol.LoadHeavy
+			}
+			if elapsed := measureWithheldRenewal(t, cluster, workload); elapsed > test.timeout {
+				t.Errorf("the renewal has taken %v, expected at most %v", elapsed, test.timeout)
+			}
+		})
+	}
+}
+
+// Two liars claim a light load, and the other replicas have a heavy one or no quorum.
+func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
+	for name, isOutage := range map[string]bool{"backlog": false, "outage": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootWithRelays(t, make([]int, 8)...)
+			for index, replica := range cluster.Replicas {
+				if index < 2 {
+					replica.ClaimedLoad = protocol.LoadLight
+				} else if !isOutage {
+					replica.ClaimedLoad = protocol.LoadHeavy
+				}
+			}
+			client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head})
+			workload.Crash()
+			if isOutage {
+				crashAll(cluster.Replicas[4:]...)
+			}
+			for _, r := range cluster.Relays {
+				r.Lie("drop-requests")
+			}
+			for number := range 20 {
+				client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", number))}, func(*submit.Result, error) {})
+			}
+			require(t, cluster.RunFor(30*time.Second))
+			if client.ReplicaDialCount > 0 || client.DatagramCount == 0 || client.DatagramCount > 6*(1+7) {
+				t.Errorf("%d dials of replicas and %d datagrams, expected no dial and at most six probes", client.ReplicaDialCount, client.DatagramCount)
+			}
+		})
+	}
+}
+
+func measureWithheldRenewal(t *testing.T, cluster *Cluster, workload *Workload) time.Duration {
+	t.Helper()
 	require(t, workload.Drain(time.Minute))
 	agent := startBillingAgent(cluster, workload.Key)
 	require(t, agent.WaitUntilRegistered())
@@ -33,7 +90,5 @@ func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
 	held := identity.GetCredential()
 	identity.Renew()
 	require(t, cluster.RunUntil(10*time.Minute, "the certificate is renewed", func() bool { return identity.GetCredential() != held }))
-	if elapsed := cluster.Now() - start; elapsed > 165*time.Second {
-		t.Errorf("the renewal has taken %v, expected at most 10 s for each of 16 relays", elapsed)
-	}
+	return cluster.Now() - start
 }

@@ -111,8 +111,8 @@ func TestHostsLeaveARelayThatWithholdsTheirRows(t *testing.T) {
 			require(t, cluster.RunFor(3*time.Minute))
 			requireNeverMarked(t, cluster, agents...)
 			for _, agent := range agents {
-				if agent.DatagramCount > 45*7/2 { // It tries each liar again whenever a penalty ends.
-					t.Errorf("%s has sent %d datagrams, expected those of at most half of its 45 rounds", agent.Name, agent.DatagramCount)
+				if agent.DatagramCount > 45*7/4 { // It tries each liar again whenever a penalty ends.
+					t.Errorf("%s has sent %d datagrams, expected those of at most a quarter of its 45 rounds", agent.Name, agent.DatagramCount)
 				}
 			}
 		})
@@ -144,7 +144,7 @@ func TestInvalidPatchesDoNotRestartTheWaitForTheReplicas(t *testing.T) {
 func TestLyingRelaysKeepNoHostOnAnOldRevocationList(t *testing.T) {
 	t.Parallel()
 	for _, behaviour := range []string{"freeze-revocations", "withhold-revocations", "corrupt-patches"} {
-		for liarCount, timeout := range map[int]time.Duration{1: names.MaxStaleness, 3: 20 * time.Second} {
+		for liarCount, timeout := range map[int]time.Duration{1: names.MaxStaleness, 3: 15 * time.Second} {
 			t.Run(fmt.Sprint(behaviour, " at ", liarCount), func(t *testing.T) {
 				cluster, agents := bootAgentsBehindRelays(t)
 				admin := cluster.StartClient(host.Config{})

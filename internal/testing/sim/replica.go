@@ -10,6 +10,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	replicacommit "github.com/lomafreight/septet/internal/replica/commit"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/node"
@@ -23,6 +24,8 @@ const maxWorkDuration = time.Millisecond
 
 // A Replica is one machine: its disks and clock, and the process that may be running on it.
 type Replica struct {
+	// ClaimedLoad, unless zero, replaces its answer to load probes.
+	ClaimedLoad protocol.Load
 	// Member describes it as it was initialized. The ID is zero.
 	schema.Member
 	Machine
