@@ -22,8 +22,8 @@ const (
 	stormMaxDelay       = 1500 * time.Microsecond
 	stormCoreCount      = 2.5
 	stormBytesPerSecond = 40e6
-	// Hosts beyond maxKeyCount share their keys. That keeps the enrolment short.
-	maxKeyCount = 99
+	// Hosts share minKeyCount keys, or one for each three requests a second. That keeps the enrolment short.
+	minKeyCount = 99
 	// warmUpDuration fills the commitment pools, and is not measured.
 	warmUpDuration = 500 * time.Millisecond
 	// A fault with the prefix "flap:" is active for flapDuration in every flapPeriod.
@@ -82,7 +82,7 @@ func (s Storm) Run() (*StormResult, error) {
 			return nil, err
 		}
 	}
-	keyCount := min(s.HostCount, maxKeyCount)
+	keyCount := min(s.HostCount, max(minKeyCount, s.RequestsPerSecond/3))
 	enrolled, err := c.enrollHosts(keyCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -23,6 +25,10 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "`seed` of the search and of each run")
 	sites           = flag.String("sites", "aaabbcc", "site of each replica, as `letters`; the first replica leads")
+	roundTrip       = flag.Duration("round-trip", 20*time.Millisecond, "`duration` of a round trip between sites")
+	requestRate     = flag.Int("rate", 0, "`number` of requests a second, in place of that of each case")
+	relaysPerSite   = flag.Int("relays", 0, "`number` of relays in each site")
+	relayFault      = flag.String("relay-fault", "silent", "`behaviours` of one relay in 20 during the fault, separated by commas")
 	metricName      = flag.String("metric", "p99", "`figure` to maximize: p99, or any for whichever of p99, p99.9 and the stall is furthest over its target")
 	generationCount = flag.Int("generations", 10, "`number` of generations")
 	generationSize  = flag.Int("size", 24, "`number` of adversaries in a generation; the first has three times as many")
@@ -45,6 +51,8 @@ func main() {
 		err = fmt.Errorf("-sites is %q, expected seven of the letters a to c", *sites)
 	case min(*generationCount, *generationSize, *workerCount) < 1:
 		err = fmt.Errorf("-generations, -size and -workers are %d, %d and %d, expected positive numbers", *generationCount, *generationSize, *workerCount)
+	case *roundTrip <= 0 || *requestRate < 0 || *relaysPerSite < 0:
+		err = fmt.Errorf("-round-trip, -rate and -relays are %v, %d and %d, expected a positive duration and no negative number", *roundTrip, *requestRate, *relaysPerSite)
 	case metrics[*metricName] == nil:
 		err = fmt.Errorf("-metric is %q, expected p99 or any", *metricName)
 	case *caseLine != "":
@@ -65,7 +73,10 @@ func runCase() error {
 	if err != nil {
 		return err
 	}
-	storm.Seed = *seed
+	storm.Seed, storm.SiteDelay, storm.RequestsPerSecond, storm.RelaysPerSite = *seed, *roundTrip/2, cmp.Or(*requestRate, storm.RequestsPerSecond), *relaysPerSite
+	if storm.Fault != "" {
+		storm.FaultyRelayCount, storm.RelayBehaviours = (*relaysPerSite*3+19)/20, strings.Split(*relayFault, ",")
+	}
 	for _, letter := range *sites {
 		storm.Sites = append(storm.Sites, int(letter-'a'))
 	}
