@@ -36,7 +36,9 @@ type Storm struct {
 	// Sites holds the site of each of the seven replicas. The first leads.
 	Sites                        []int
 	HostCount, RequestsPerSecond int
-	Duration                     time.Duration
+	// ChangesPerSecond counts further requests, which need no certificate and are not measured.
+	ChangesPerSecond int
+	Duration         time.Duration
 	// Fault is empty, kill, pause, cut-link, cut-one-way, or behaviours of package liar separated by commas.
 	// It applies to the replicas named in FaultyReplicas, or to the link from the first's site to the second's.
 	Fault          string
@@ -82,7 +84,7 @@ func (s Storm) Run() (*StormResult, error) {
 			return nil, err
 		}
 	}
-	keyCount := min(s.HostCount, max(minKeyCount, s.RequestsPerSecond/3))
+	keyCount := min(s.HostCount, max(minKeyCount, (s.RequestsPerSecond+s.ChangesPerSecond)/3))
 	enrolled, err := c.enrollHosts(keyCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
 	if err != nil {
 		return nil, err
@@ -178,6 +180,13 @@ func (s Storm) measureRequests(c *Cluster, hosts []*Client) (*StormResult, error
 					result.Samples = append(result.Samples, Sample{start, c.Now() - origin - start})
 				}
 			})
+		})
+	}
+	for number := range int((warmUpDuration + s.Duration).Milliseconds()) * s.ChangesPerSecond / 1000 {
+		host := hosts[c.Random.IntN(len(hosts))]
+		c.After(time.Duration(number)*time.Second/time.Duration(s.ChangesPerSecond), func() {
+			issue := host.buildStormIssue(fmt.Sprint("changed-", number/4), number)
+			host.submitValid(&schema.Register{Name: issue.Name, Address: issue.Address}, []ed25519.PrivateKey{host.Key}, func() {})
 		})
 	}
 	err := c.RunUntil(s.Duration+time.Minute, "every request has its certificate", func() bool { return pendingCount == 0 })

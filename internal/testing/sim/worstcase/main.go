@@ -27,6 +27,7 @@ var (
 	sites           = flag.String("sites", "aaabbcc", "site of each replica, as `letters`; the first replica leads")
 	roundTrip       = flag.Duration("round-trip", 20*time.Millisecond, "`duration` of a round trip between sites")
 	requestRate     = flag.Int("rate", 0, "`number` of requests a second, in place of that of each case")
+	changeRate      = flag.Int("change-rate", 0, "`number` of registrations a second beside those requests")
 	relaysPerSite   = flag.Int("relays", 0, "`number` of relays in each site")
 	relayFault      = flag.String("relay-fault", "silent", "`behaviours` of one relay in 20 during the fault, separated by commas")
 	metricName      = flag.String("metric", "p99", "`figure` to maximize: p99, or any for whichever of p99, p99.9 and the stall is furthest over its target")
@@ -51,8 +52,8 @@ func main() {
 		err = fmt.Errorf("-sites is %q, expected seven of the letters a to c", *sites)
 	case min(*generationCount, *generationSize, *workerCount) < 1:
 		err = fmt.Errorf("-generations, -size and -workers are %d, %d and %d, expected positive numbers", *generationCount, *generationSize, *workerCount)
-	case *roundTrip <= 0 || *requestRate < 0 || *relaysPerSite < 0:
-		err = fmt.Errorf("-round-trip, -rate and -relays are %v, %d and %d, expected a positive duration and no negative number", *roundTrip, *requestRate, *relaysPerSite)
+	case *roundTrip <= 0 || min(*requestRate, *changeRate, *relaysPerSite) < 0:
+		err = fmt.Errorf("-round-trip, -rate, -change-rate and -relays are %v, %d, %d and %d, expected a positive duration and no negative number", *roundTrip, *requestRate, *changeRate, *relaysPerSite)
 	case metrics[*metricName] == nil:
 		err = fmt.Errorf("-metric is %q, expected p99 or any", *metricName)
 	case *caseLine != "":
@@ -74,6 +75,7 @@ func runCase() error {
 		return err
 	}
 	storm.Seed, storm.SiteDelay, storm.RequestsPerSecond, storm.RelaysPerSite = *seed, *roundTrip/2, cmp.Or(*requestRate, storm.RequestsPerSecond), *relaysPerSite
+	storm.ChangesPerSecond = *changeRate
 	if storm.Fault != "" {
 		storm.FaultyRelayCount, storm.RelayBehaviours = (*relaysPerSite*3+19)/20, strings.Split(*relayFault, ",")
 	}
