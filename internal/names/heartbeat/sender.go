@@ -77,6 +77,8 @@ type Sender struct {
 	// of the last round. Failed ones come last, so that a relay cannot steer every round to a liar.
 	fallbackAt        time.Duration
 	unreached, failed []schema.MemberID
+	// awaited holds the members for which one datagram's answer is accepted after the end of its round.
+	awaited []schema.MemberID
 }
 
 // Start sends heartbeats from delay on, until scope is cancelled.
@@ -201,9 +203,17 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 	for row := firstRow; row < len(d.rows) && d.rows[row].memberPosition == position; row++ {
 		column.Rows = append(column.Rows, d.Call.Rows[row].Row)
 	}
-	d.Cluster.SendDatagram(scope, d.membership.Members[position].Address, wire.Marshal(&column), func(payload []byte) {
+	member := &d.membership.Members[position]
+	answerScope := d.newAnswerScope(scope, member.ID)
+	d.Cluster.SendDatagram(answerScope, member.Address, wire.Marshal(&column), func(payload []byte) {
+		defer answerScope.Close()
 		var answer ColumnAcks
 		if wire.Unmarshal(payload, &answer) != nil || answer.Round != column.Round || len(answer.Acks) != len(column.Rows) {
+			return
+		}
+		if scope.Err() != nil {
+			d.maxAckDelay = maxRoundDuration
+			d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)
 			return
 		}
 		d.direct, d.reached = d.direct.merge(d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)), d.reached|1<<position
@@ -211,6 +221,20 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 			scope.Close()
 		}
 	})
+}
+
+// newAnswerScope returns the time in which the answer to a datagram is accepted. After a failed round, that outlasts
+// pathScope for one datagram to each member: no row counts without the member's clock, however late an overloaded one answers.
+func (d *delivery) newAnswerScope(pathScope *sched.Scope, member schema.MemberID) *sched.Scope {
+	if d.failureCount == 0 || slices.Contains(d.awaited, member) {
+		return pathScope.NewChild()
+	}
+	scope := d.Sender.scope.WithTimeout(d.createdAt + maxRoundDuration - d.Scheduler.Now())
+	d.awaited = append(d.awaited, member)
+	scope.OnCancel(func() {
+		d.awaited = slices.DeleteFunc(d.awaited, func(id schema.MemberID) bool { return id == member })
+	})
+	return scope
 }
 
 // finishRound runs once, at the end of the round's scope.

@@ -33,6 +33,8 @@ type fakeCluster struct {
 
 	// relayDelay is the time after which a forwarder answers.
 	relayDelay time.Duration
+	// memberDelay is the time for which a datagram waits at its member.
+	memberDelay time.Duration
 	// loopDelay is added to each timer and each message of the host.
 	loopDelay time.Duration
 	// clockOrigin is the Clock of each member at the time 0.
@@ -121,10 +123,13 @@ func (c *fakeCluster) SendDatagram(scope *sched.Scope, address string, payload [
 	if c.datagramTargets = append(c.datagramTargets, member); slices.Contains(slices.Concat(c.withoutDatagrams, c.stopped), member) {
 		return
 	}
-	scope.After(testLatency, func() {
-		receive(AnswerDatagrams([]*Column{ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
+	c.After(testLatency+c.memberDelay, func() {
+		answers := AnswerDatagrams([]*Column{ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
 			return []protocol.HeartbeatAck{c.recordRow(member, &rows[0])}
-		})[0])
+		})
+		if scope.Err() == nil {
+			receive(answers[0])
+		}
 	})
 }
 
@@ -262,6 +267,18 @@ func TestStarvedHostIsHeardAfterAColdRestart(t *testing.T) {
 				c.requireHeard(t, Timeout)
 			})
 		}
+	}
+}
+
+// Hosts that know the clocks are heard meanwhile, so the members do not abstain.
+func TestHostLearnsTheClocksOfOverloadedMembers(t *testing.T) {
+	for _, memberDelay := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second} {
+		t.Run(memberDelay.String(), func(t *testing.T) {
+			c := startSender(0)
+			c.memberDelay, c.relayDelay = memberDelay, time.Hour
+			c.restartMembers()
+			c.requireHeard(t, Timeout)
+		})
 	}
 }
 

@@ -29,6 +29,10 @@ Members count rows without a nonce for 2 minutes, or a crash loop would keep end
 
 **Cost.** A row has 24 bytes in place of 16, and a member looks it up in a map. A column holds 5,400 rows in place of 8,000.
 
+**A third cause.** The next starved run, of 6,000 hosts, still marked 49, which had started last. They were not traced, but a unit test shows one way. A process that knows the members' clocks is heard even if its rows take many seconds, but it
+learned a clock only from an answer within the round, which leaves a datagram 0.8 s. After a failed round, one datagram to each member now awaits its answer for 10.5 s (`TestHostLearnsTheClocksOfOverloadedMembers`).
+Counting undated rows instead would let liars replay those of a dead host to a member that has just started. Where UDP is blocked, a forwarder's 700 ms remain the limit.
+
 **Wrong guess.** Votes of members that lag or shed load. Every marked incarnation was silent at its voters, and correctly so.
 
 **Tests.** `TestRestartedAgentIsNotMarkedWhileItAwaitsAReply` and `TestNewProgramIsNotMarkedAfterALateListing` in `internal/testing/sim` failed before. Two more in `slowstart_test.go` bound the fix.
