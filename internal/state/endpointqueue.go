@@ -14,7 +14,9 @@ import (
 const (
 	// endpointBudget bounds the registrations that one batch reads for the queue, and the leaves of other instances
 	// that it rewrites for them. The instance that exhausts it is completed.
-	endpointBudget = 4096
+	// An endpoint that leaves or rejoins its service costs statusChangeCost more. The leader spaces its proposals by up to
+	// 60 ms, and one budget must take less, or requests wait for a full pipeline. See journal/region-loss.md.
+	endpointBudget, statusChangeCost = 4608, 2
 	// After registrationsPerTurn, an incarnation goes to the end of the queue, so a large one delays no other.
 	registrationsPerTurn = 256
 	// turnsPerScan elements of the queue are read at once.
@@ -107,8 +109,8 @@ func (t *transaction) runTurn(update *queuedUpdate, budget int) (cost int) {
 	return max(cost+t.rewrittenLeafCount, 1)
 }
 
-// updateEndpoint applies the status and rank of record to target, which it has registered. It returns the number
-// of registrations that it has read.
+// updateEndpoint applies the status and rank of record to target, which it has registered. It returns its
+// cost, without that of other instances' leaves.
 func (t *transaction) updateEndpoint(target *instance, owner *host, record *registry.Incarnation) int {
 	previous, leases := *target, target.Registrations.listElements()
 	if len(leases) > 1 {
@@ -118,6 +120,9 @@ func (t *transaction) updateEndpoint(target *instance, owner *host, record *regi
 	}
 	if target.Address != previous.Address || target.Options != previous.Options || target.IsHostDown != previous.IsHostDown || len(target.Registrations.listElements()) != len(leases) {
 		t.storeInstance(target)
+	}
+	if target.Address != "" && target.IsHostDown != previous.IsHostDown {
+		return len(leases) + statusChangeCost
 	}
 	return len(leases)
 }

@@ -52,7 +52,8 @@ func (h *harness) countWithdrawn() (count int) {
 
 func TestLargeProcessIsWithdrawnWithinTheBudgetAndDelaysNoOther(t *testing.T) {
 	t.Parallel()
-	const count = endpointBudget + 2*registry.PageSize
+	const changesPerBatch = endpointBudget / (1 + statusChangeCost)
+	const count = changesPerBatch + registry.PageSize + 1
 	h := newServingHarness(t)
 	controller, small := h.startProcess("h1", "controller"), h.startProcess("h1", "small")
 	h.accept(small.signRegister("a", "10.0.0.1:1"), h.sign("h2", makeIssue("other", otherAddress)))
@@ -62,7 +63,7 @@ func TestLargeProcessIsWithdrawnWithinTheBudgetAndDelaysNoOther(t *testing.T) {
 
 	h.accept(h.sign("r1", h.pollIndexes(3, 0, 1)))
 	h.requireAddresses("web-shop", otherAddress)
-	requireEqual(t, "withdrawn count after one batch", h.countWithdrawn(), endpointBudget)
+	requireEqual(t, "withdrawn count after one batch", h.countWithdrawn(), changesPerBatch)
 	requireEqual(t, "backlog", h.getView().HasQueuedEndpoints(), true)
 	h.follower = h.restoreMachine()
 

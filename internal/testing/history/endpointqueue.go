@@ -10,7 +10,7 @@ import (
 )
 
 // The limits of a slot's work on the queue of adopted and marked incarnations.
-const endpointBudget, registrationsPerTurn, turnsPerScan = 4096, 256, 512
+const endpointBudget, statusChangeCost, registrationsPerTurn, turnsPerScan = 4608, 2, 256, 512
 
 // A queuedUpdate is the remaining work for one incarnation. The queue is ordered by position, and then by index.
 type queuedUpdate struct {
@@ -50,7 +50,10 @@ func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, cou
 			break
 		}
 		cost += len(l.registrations)
-		cost += m.updateEndpoint(l, counts)
+		wasDown := l.isDown()
+		if cost += m.updateEndpoint(l, counts); l.address != "" && l.isDown() != wasDown {
+			cost += statusChangeCost
+		}
 		m.updateCount++
 	}
 	return max(cost, 1)
