@@ -153,3 +153,22 @@ func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
 		t.Errorf("the second replica has served %d hedges, expected 0", stats.Syncs)
 	}
 }
+
+// With two members down, every head waits for the slowest of the others, which the rest are ahead of.
+func TestLateCommitsRefuseNoLookup(t *testing.T) {
+	for relayCount, commitDelay := range []time.Duration{2 * time.Second, 1100 * time.Millisecond} {
+		f, _ := newRelayFixture(t, relayCount)
+		f.requireCurrent("web")
+		f.setDown(true, 6, 7)
+		sched.Every(f.clock, 100*time.Millisecond, func() {
+			f.Log.Commit()
+			head := f.Log.Head
+			for _, replica := range f.Replicas {
+				replica.CosignedSize = head.Size
+				f.clock.After(commitDelay, func() { replica.Server.SetHead(head, f.Trie) })
+			}
+		})
+		f.client.IsPartitioned = relayCount > 0
+		f.requireNoRefusal(allWebQuery, 20*time.Second)
+	}
+}

@@ -29,6 +29,9 @@ const (
 	roundRetryInterval = 200 * time.Millisecond
 	// quorumTimeout is the time after which a sync that no round has covered is refused.
 	quorumTimeout = time.Second
+	// commitTimeout applies instead if a quorum has responded, and some attest heads that the replica has not committed yet. A
+	// later round would have to wait as long again. It is below replyTimeout, so that the resolver learns the cause.
+	commitTimeout = 2500 * time.Millisecond
 	// A peer gets attestations at twice the honest rate, with a burst for a delayed connection.
 	attestationCost  = roundInterval / 2
 	attestationBurst = quorumTimeout / 2
@@ -231,16 +234,21 @@ func (s *Server) retryRound(stalled *round) {
 			s.config.OnPeerAhead(member.ID, response.Size)
 		}
 	}
+	now, timeout := s.config.Scheduler.Now(), s.getQuorumTimeout()
+	var extension time.Duration
+	coveredCount := len(s.listCovered(stalled, membership))
+	if coveredCount < membership.Quorum() && len(stalled.responses) >= membership.Quorum() {
+		extension = max(commitTimeout-timeout, 0)
+	}
 	refusal := schema.Refuse(schema.Unavailable, "no quorum: %d members attested the head of size %d within %v, expected %d",
-		len(s.listCovered(stalled, membership)), s.head.Size, s.getQuorumTimeout(), membership.Quorum())
-	now := s.config.Scheduler.Now()
+		coveredCount, s.head.Size, timeout+extension, membership.Quorum())
 	for _, pending := range stalled.syncs {
 		switch {
 		case pending.settled:
-		case now >= pending.deadline:
+		case now >= pending.deadline+extension:
 			s.refuseSync(pending, refusal)
-		case pending.Preimage != nil && pending.isRetried: // Further copies would only add to what slows the rounds.
-			s.config.Scheduler.After(pending.deadline-now, func() {
+		case now >= pending.deadline || pending.Preimage != nil && pending.isRetried: // Further copies would only add to what slows the rounds.
+			s.config.Scheduler.After(pending.deadline+extension-now, func() {
 				if !pending.settled {
 					s.refuseSync(pending, refusal)
 				}
@@ -250,7 +258,7 @@ func (s *Server) retryRound(stalled *round) {
 			s.awaitRound(pending)
 		}
 	}
-	s.config.Scheduler.After(s.getQuorumTimeout()-roundRetryInterval, func() {
+	s.config.Scheduler.After(timeout+extension-roundRetryInterval, func() {
 		s.rounds.open = slices.DeleteFunc(s.rounds.open, func(open *round) bool { return open == stalled })
 	})
 }

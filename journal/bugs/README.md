@@ -383,6 +383,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A stale lookup failed if the only replica was behind](names/hosts-stale-name-from-lagging-replica.md)
 - [A restarted agent got no stale name from a replica of an earlier epoch](names/hosts-stale-restart-with-earlier-epoch.md)
 - [Lying relays could keep a host on an old CRL without end](names/invalid-patches-reset-the-stall.md)
+- [A commit delay of over a second refused every lookup](names/late-commits-refuse-lookups.md)
 - [Under load a liar held its hosts' lookups and requests](names/liar-holds-hosts-under-load.md)
 - [A lying replica could lengthen every round of a relay to 0.7 s](names/liar-lengthens-relay-rounds.md)
 - [A watch with `AllowStale` never called back](names/library-stale-watch-never-calls-back.md)
