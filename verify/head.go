@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"crypto/sha256"
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -88,15 +87,17 @@ func (c *Chain) verifyHead(head *schema.Head, authority *schema.Authority) error
 		return err
 	}
 	// The cache key covers every input of the cached function.
-	input, err := wire.Encode(head)
+	prefix := append(make([]byte, 0, 65), c.epochs[head.Seal.Epoch].digest[:]...)
+	if authority != nil {
+		prefix = append(append(prefix, 1), authority.LogKey[:]...)
+	} else {
+		prefix = append(prefix, 0)
+	}
+	key, err := wire.TryHash(prefix, head)
 	if err != nil {
 		return invalid.MarkError(err)
 	}
-	input = append(input, c.epochs[head.Seal.Epoch].digest[:]...)
-	if authority != nil {
-		input = append(input, authority.LogKey[:]...)
-	}
-	return c.signatures.verifyOnce(sha256.Sum256(input), func() error {
+	return c.signatures.verifyOnce(key, func() error {
 		if err := checkInclusion(head.Tree, head.Size-1, schema.MarshalEntry(&head.Seal), head.SealProof); err != nil {
 			return fmt.Errorf("seal: %w", err)
 		}

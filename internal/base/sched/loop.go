@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -16,9 +17,14 @@ const clientTimeSlice = 500 * time.Microsecond
 type Loop struct {
 	wakeup chan struct{}
 	active sync.WaitGroup // goroutines started by Go
+	// The deadlines of timers count from origin, and alarm fires at the first. A runtime timer for each would
+	// start a goroutine for each.
+	origin time.Time
+	alarm  *time.Timer
 
 	mutex       sync.Mutex
 	callbacks   []func()
+	timers      timerQueue
 	clientCalls fairshare.Queue[func()]
 	bulkJobs    []func()
 	idleWorkers int
@@ -27,7 +33,7 @@ type Loop struct {
 
 // NewLoop returns a Loop that queues callbacks until Run is called.
 func NewLoop() *Loop {
-	return &Loop{wakeup: make(chan struct{}, 1), idleWorkers: max(1, runtime.GOMAXPROCS(0)-1)}
+	return &Loop{wakeup: make(chan struct{}, 1), origin: time.Now(), alarm: time.NewTimer(math.MaxInt64), idleWorkers: max(1, runtime.GOMAXPROCS(0)-1)}
 }
 
 // Run runs callbacks until ctx is done, then waits for the work that has already started.
@@ -37,6 +43,8 @@ func (l *Loop) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-l.wakeup:
+		case <-l.alarm.C:
+			l.queueDueTimers()
 		}
 		l.mutex.Lock()
 		running, l.callbacks = l.callbacks, running[:0]
@@ -50,7 +58,7 @@ func (l *Loop) Run(ctx context.Context) {
 		l.runClientCalls(ctx)
 	}
 	l.mutex.Lock()
-	l.stopped, l.callbacks, l.bulkJobs = true, nil, nil
+	l.stopped, l.callbacks, l.bulkJobs, l.timers = true, nil, nil, timerQueue{}
 	l.mutex.Unlock()
 	l.active.Wait()
 }
@@ -130,7 +138,25 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 		l.Post(callback)
 		return
 	}
-	time.AfterFunc(delay, func() { l.Post(callback) })
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Since(l.origin)
+	if !l.stopped && l.timers.push(now+min(delay, math.MaxInt64-now), callback) {
+		l.alarm.Reset(delay)
+	}
+}
+
+// queueDueTimers puts them behind the posted callbacks, so a reply that has arrived precedes its timeout.
+func (l *Loop) queueDueTimers() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Since(l.origin)
+	for l.timers.hasDue(now) {
+		l.callbacks = append(l.callbacks, l.timers.pop().callback)
+	}
+	if len(l.timers.timers) > 0 {
+		l.alarm.Reset(l.timers.timers[0].deadline - now)
+	}
 }
 
 // Go implements Scheduler.

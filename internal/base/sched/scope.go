@@ -16,8 +16,8 @@ type Scope struct {
 	// isDeadlineFinal is set if deadline is that of a WithExpectedTimeout.
 	isDeadlineFinal bool
 	cancellation    Event[error]
-	// detach is nil for a root.
-	detach func()
+	// link is the element of the parent's cancellation.
+	link subscription[error]
 }
 
 // NewScope returns a root, which ends only when it is cancelled.
@@ -27,7 +27,7 @@ func NewScope(scheduler Scheduler) *Scope { return &Scope{scheduler: scheduler} 
 func (s *Scope) NewChild() *Scope {
 	child := &Scope{scheduler: s.scheduler, cause: s.cause, deadline: s.deadline, hasDeadline: s.hasDeadline, isDeadlineFinal: s.isDeadlineFinal}
 	if s.cause == nil {
-		child.detach = s.cancellation.Subscribe(child.Cancel)
+		s.cancellation.add(&child.link, child)
 	}
 	return child
 }
@@ -71,16 +71,15 @@ func (s *Scope) Cancel(cause error) {
 		return
 	}
 	s.cause = cause
-	if s.detach != nil {
-		s.detach()
-	}
-	for front := s.cancellation.subscriptions.Front(); front != nil; front = s.cancellation.subscriptions.Front() {
-		pending := s.cancellation.subscriptions.Remove(front).(*subscription[error])
-		callback := pending.callback
-		pending.callback = nil
-		callback(cause)
+	s.link.remove()
+	for s.cancellation.first != nil {
+		pending := s.cancellation.first.subscriber
+		s.cancellation.first.remove()
+		pending.notify(cause)
 	}
 }
+
+func (s *Scope) notify(cause error) { s.Cancel(cause) }
 
 // Close cancels s with context.Canceled.
 func (s *Scope) Close() { s.Cancel(context.Canceled) }
@@ -89,7 +88,9 @@ func (s *Scope) Close() { s.Cancel(context.Canceled) }
 // callback runs on the loop after OnCancel has returned.
 func (s *Scope) OnCancel(callback func()) (remove func()) {
 	if s.cause == nil {
-		return s.cancellation.Subscribe(func(error) { callback() })
+		added := new(subscription[error])
+		s.cancellation.add(added, cancelCallback(callback))
+		return added.remove
 	}
 	isRemoved := false
 	s.scheduler.After(0, func() {
@@ -100,24 +101,33 @@ func (s *Scope) OnCancel(callback func()) (remove func()) {
 	return func() { isRemoved = true }
 }
 
+type cancelCallback func()
+
+func (f cancelCallback) notify(error) { f() }
+
 // After runs callback once delay has passed, unless s is cancelled before. The timer then no longer retains callback.
 func (s *Scope) After(delay time.Duration, callback func()) {
 	if s.cause != nil {
 		return
 	}
-	pending := new(func())
-	remove := s.cancellation.Subscribe(func(error) { *pending = nil })
-	*pending = func() {
-		remove()
-		if s.cause == nil {
-			callback()
-		}
+	pending := &scopeTimer{scope: s, callback: callback}
+	s.cancellation.add(&pending.link, pending)
+	s.scheduler.After(delay, pending.fire)
+}
+
+// A scopeTimer has neither a scope nor a callback once that is cancelled.
+type scopeTimer struct {
+	link     subscription[error]
+	scope    *Scope
+	callback func()
+}
+
+func (t *scopeTimer) notify(error) { t.scope, t.callback = nil, nil }
+
+func (t *scopeTimer) fire() {
+	if t.link.remove(); t.scope != nil && t.scope.cause == nil {
+		t.callback()
 	}
-	s.scheduler.After(delay, func() {
-		if *pending != nil {
-			(*pending)()
-		}
-	})
 }
 
 // Sleep calls done once, when delay has passed or s is cancelled.

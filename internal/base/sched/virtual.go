@@ -1,9 +1,6 @@
 package sched
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // Virtual is a single-threaded Scheduler in virtual time. Events run in order of their deadline,
 // then in the order of their creation.
@@ -11,9 +8,8 @@ type Virtual struct {
 	// Origin is the wall time at which Now is zero.
 	Origin time.Time
 
-	now        time.Duration
-	events     eventHeap
-	eventCount uint64
+	now    time.Duration
+	timers timerQueue
 }
 
 // Now implements Scheduler.
@@ -24,8 +20,7 @@ func (v *Virtual) WallTime() time.Time { return v.Origin.Add(v.now) }
 
 // After implements Scheduler.
 func (v *Virtual) After(delay time.Duration, callback func()) {
-	v.eventCount++
-	heap.Push(&v.events, event{v.now + max(delay, 0), v.eventCount, callback})
+	v.timers.push(v.now+max(delay, 0), callback)
 }
 
 // Go implements Scheduler. Work takes no virtual time.
@@ -42,11 +37,11 @@ func (v *Virtual) Go(_ Class, work, done func()) {
 func (v *Virtual) RunUntil(timeout time.Duration, condition func() bool) bool {
 	deadline := v.now + timeout
 	for !condition() {
-		if len(v.events) == 0 || v.events[0].deadline > deadline {
+		if !v.timers.hasDue(deadline) {
 			v.now = deadline
 			return false
 		}
-		next, _ := heap.Pop(&v.events).(event)
+		next := v.timers.pop()
 		v.now = next.deadline
 		next.callback()
 	}
@@ -56,32 +51,4 @@ func (v *Virtual) RunUntil(timeout time.Duration, condition func() bool) bool {
 // RunFor runs the events of the next duration.
 func (v *Virtual) RunFor(duration time.Duration) {
 	v.RunUntil(duration, func() bool { return false })
-}
-
-type event struct {
-	deadline time.Duration
-	sequence uint64
-	callback func()
-}
-
-type eventHeap []event
-
-func (h *eventHeap) Len() int      { return len(*h) }
-func (h *eventHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-
-func (h *eventHeap) Less(i, j int) bool {
-	a, b := &(*h)[i], &(*h)[j]
-	return a.deadline < b.deadline || a.deadline == b.deadline && a.sequence < b.sequence
-}
-
-func (h *eventHeap) Push(element any) {
-	added, _ := element.(event)
-	*h = append(*h, added)
-}
-
-func (h *eventHeap) Pop() any {
-	last := len(*h) - 1
-	removed := (*h)[last]
-	(*h)[last], *h = event{}, (*h)[:last]
-	return removed
 }

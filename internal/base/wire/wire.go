@@ -58,11 +58,18 @@ func Encode(message Message) ([]byte, error) {
 
 // Hash returns the SHA-256 digest of prefix and the encoding of message. It panics where Append does.
 func Hash(prefix []byte, message Message) [sha256.Size]byte {
+	digest, err := TryHash(prefix, message)
+	mustEncode(message, nil, err)
+	return digest
+}
+
+// TryHash is Hash, and returns an error where Encode does.
+func TryHash(prefix []byte, message Message) ([sha256.Size]byte, error) {
 	c, _ := encoders.Get().(*Codec)
 	defer c.releaseEncoder()
 	c.output = append(c.output, prefix...)
 	message.Wire(c)
-	return sha256.Sum256(mustEncode(message, c.output, c.err))
+	return sha256.Sum256(c.output), c.err
 }
 
 func (c *Codec) releaseEncoder() {
