@@ -36,3 +36,18 @@ Two more ideas gained too little for their code, and are not in the history. An 
 Growing a job's stack before it starts took stack copies from 7 to 4 µs.
 
 What remains is flat. Of 230 µs on a busy machine, the signature takes 30, the receipt 21, X.509 parsing 18 and the host's own signatures 19. The event loop takes 67, and sockets, the collector and the generator's goroutines the rest.
+
+## Timers, scopes and profile-guided builds
+
+A certificate allocated about 25 kB in the client, and set three runtime timers, each of which started a goroutine. A loop now keeps its timers in one heap, which the simulator shares.
+Scopes link their children and timers without further allocations, a head is hashed without a copy, and an entry is decoded once.
+
+| 160,000 at once, alternating on a 32-core EPYC | Client, µs | Replica, µs | Storm, s |
+|---|---|---|---|
+| Before | 306, 278, 286 | 102, 89, 93 | 6.5, 5.7, 5.7 |
+| With the timers, scopes and heads | 258, 286, 300 | 83, 90, 97 | 4.9, 5.3, 6.0 |
+| The same, built with `-pgo` from a replica's and a client's profile of this storm | 322, 324, 332 | 108, 109, 110 | 6.7, 6.7, 6.8 |
+
+The gain is within the variation between runs. I expected 3 to 7% from the profile-guided build. It was 15% slower in all three runs, each of which preceded the plain one, and I did not find out why.
+
+The client's profile is that of a program that waits for memory: the signature takes 33 µs against 15 by itself, and `crypto/x509` 32. The generator has 160,000 goroutines, and its heap grows throughout.

@@ -47,13 +47,19 @@ func (c *Chain) VerifyCommit(receipt *schema.Receipt, expected *schema.Request) 
 //
 // It checks neither the validity period, revocation nor the root's status, since a receipt holds forever.
 func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected *schema.Request) (*x509.Certificate, error) {
+	certificate, _, err := c.VerifyCertificateWithEntry(der, receipt, expected)
+	return certificate, err
+}
+
+// VerifyCertificateWithEntry is VerifyCertificate, and also returns the decoded entry of receipt.
+func (c *Chain) VerifyCertificateWithEntry(der []byte, receipt *schema.Receipt, expected *schema.Request) (*x509.Certificate, *schema.CertificateEntry, error) {
 	entry, err := verifyEntryOfType[*schema.CertificateEntry](c, receipt)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if expected != nil {
 		if err := c.checkRequest(receipt.Index, entry, expected); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	certificate, err := x509.ParseCertificate(der)
@@ -61,10 +67,10 @@ func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected 
 		err = checkUnsignedFields(der)
 	}
 	if err != nil {
-		return nil, invalid.Errorf("parse certificate: %w", err)
+		return nil, nil, invalid.Errorf("parse certificate: %w", err)
 	}
 	if issue, ok := entry.Request.Operation.(*schema.Issue); ok && !bytes.Equal(issue.PublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
-		return nil, invalid.Errorf("certificate has another public key than the request in entry %d", receipt.Index)
+		return nil, nil, invalid.Errorf("certificate has another public key than the request in entry %d", receipt.Index)
 	}
 	if issuer := &entry.Terms.RSAIssuer; issuer.Root == 0 {
 		err = c.checkIssuance(&entry.Issuance, entry.Terms.Issuer, certificate.RawTBSCertificate, certificate.Signature)
@@ -72,9 +78,9 @@ func (c *Chain) VerifyCertificate(der []byte, receipt *schema.Receipt, expected 
 		err = invalid.Errorf("it is not the logged content with the signature of RSA root %d", issuer.Root)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("certificate of entry %d: %w", receipt.Index, err)
+		return nil, nil, fmt.Errorf("certificate of entry %d: %w", receipt.Index, err)
 	}
-	return certificate, nil
+	return certificate, entry, nil
 }
 
 // VerifyRevocationList checks that the root signed the DER CRL and that receipt proves the entry

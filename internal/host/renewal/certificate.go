@@ -68,12 +68,7 @@ func (s *Set) CompleteCertificate(scope *sched.Scope, result *submit.Result, don
 		}
 		done(&Certificate{Leaf: result.Leaf, Root: root.Certificate, Intermediates: root.ListIntermediates(), Receipt: result.Receipt, Bundle: bundle}, nil)
 	}
-	entry, err := schema.ParseEntry(result.Receipt.Entry)
-	if logged, isCertificate := entry.(*schema.CertificateEntry); isCertificate {
-		s.config.Revocations.EnsureBundle(scope, logged.Terms.BundleVersion, finish)
-	} else {
-		finish(err)
-	}
+	s.config.Revocations.EnsureBundle(scope, result.BundleVersion, finish)
 }
 
 // SelectBundle returns the roots that the holder of credential must trust. It may be called from any goroutine.

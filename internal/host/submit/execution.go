@@ -173,7 +173,10 @@ func verifyCommit(chain *verify.Chain, sent Result, reply *protocol.Committed, n
 	case sent.Receipt.Head.OriginSignature == nil:
 		err = invalid.Errorf("receipt lacks the origin signature")
 	default:
-		sent.Leaf, err = chain.VerifyCertificate(reply.Signed, sent.Receipt, sent.Request)
+		var entry *schema.CertificateEntry
+		if sent.Leaf, entry, err = chain.VerifyCertificateWithEntry(reply.Signed, sent.Receipt, sent.Request); err == nil {
+			sent.BundleVersion = entry.Terms.BundleVersion
+		}
 	}
 	return &sent, err
 }

@@ -71,8 +71,9 @@ func Fixed(operation schema.Operation) func(*schema.Head) schema.Operation {
 type Result struct {
 	Request *schema.Request
 	Receipt *schema.Receipt
-	// Leaf is set for a Request with NeedsCertificate.
-	Leaf *x509.Certificate
+	// Leaf and the BundleVersion of its entry are set for a Request with NeedsCertificate.
+	Leaf          *x509.Certificate
+	BundleVersion int64
 	// Signers is nil for a Request.Signed, unless it has completed a RotateHostKey.
 	Signers []ed25519.PrivateKey
 	// IsByHost says that the author was the host key when the request was sent.
