@@ -6,6 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/base/scratch"
 	"github.com/lomafreight/septet/internal/base/workcount"
 )
 
@@ -14,6 +15,12 @@ const (
 	minPippengerTerms = 120
 	// strausWidth is the width of the non-adjacent form, whose digits are odd and below 2^(strausWidth-1).
 	strausWidth = 5
+)
+
+var (
+	tablePool  scratch.Pool[oddMultiples]
+	digitPool  scratch.Pool[int8]
+	addendPool scratch.Pool[addend]
 )
 
 // A Combination is a sum of public points times public scalars. Its running time depends on them.
@@ -61,8 +68,11 @@ func (m *oddMultiples) setPoint(p *Point) {
 
 // evaluateStraus shares the doublings, and adds a multiple of each point about every sixth bit.
 func evaluateStraus(terms []term) (result Point) {
-	tables := make([]oddMultiples, len(terms))
-	digits := make([]int8, digitBits*len(terms)) // those of all terms for bit 0, then for bit 1, and so on
+	borrowedTables, borrowedDigits := tablePool.Borrow(len(terms)), digitPool.Borrow(digitBits*len(terms))
+	defer borrowedTables.Release()
+	defer borrowedDigits.Erase() // The next user expects zeros.
+	// digits has those of all terms for bit 0, then for bit 1, and so on.
+	tables, digits := borrowedTables.Elements, borrowedDigits.Elements
 	topBit := -1
 	for i := range terms {
 		tables[i].setPoint(terms[i].point)
@@ -104,7 +114,9 @@ func (b *bucket) addBucket(other *bucket) {
 // evaluatePippenger adds each point once for every width bits of its scalar, to the bucket of that
 // digit. Multiplying the buckets by their digits costs the same for any number of terms.
 func evaluatePippenger(terms []term, width int) Point {
-	addends := make([]addend, len(terms))
+	borrowed := addendPool.Borrow(len(terms))
+	defer borrowed.Release()
+	addends := borrowed.Elements
 	for i := range terms {
 		addends[i].setPublicPoint(terms[i].point)
 	}

@@ -56,11 +56,12 @@ func (b *Batch) Aggregate(shares [][]edwards25519.Scalar, commitments [][]Commit
 // and canonical encodings.
 func (b *Batch) verifySignatures(firstIndex int, sums []edwards25519.Scalar) bool {
 	keys, challenges := b.keys[firstIndex:], b.challenges[firstIndex:]
-	transcript := []byte("septet/v1/signatures")
+	transcript := append(make([]byte, 0, 64*(len(sums)+1)), "septet/v1/signatures"...)
 	for i := range sums {
 		transcript = append(append(transcript, challenges[i].Bytes()...), sums[i].Bytes()...)
 	}
 	var sum curve.Combination
+	sum.Grow(len(sums) + 2)
 	baseScalar, keyScalars := edwards25519.NewScalar(), map[*Key]edwards25519.Scalar{}
 	for i, weight := range curve.DeriveWeights(transcript, len(sums)) {
 		keyScalar := keyScalars[keys[i]]

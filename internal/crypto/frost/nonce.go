@@ -6,6 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/base/scratch"
 	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/crypto/curve"
 	"github.com/lomafreight/septet/schema"
@@ -20,6 +21,13 @@ const (
 )
 
 var inverseCofactor = edwards25519.NewScalar().Invert(IdentifierScalar(8))
+
+var (
+	nonceInputPool scratch.Pool[nonceInput]
+	messagePool    scratch.Pool[[]byte]
+	digestPool     scratch.Pool[[sha512.Size]byte]
+	scalarPool     scratch.Pool[edwards25519.Scalar]
+)
 
 // A Nonce is the secret of a signer's first round. Signing with it more than once reveals the
 // secret share, so it is never stored or copied to a second owner. The zero value cannot sign.
@@ -62,17 +70,20 @@ func GenerateHashedNonces(share *SecretShare, entropy *[32]byte, count int) (Non
 	for i, coordinates := range curve.Normalize(block.deriveEighths(count)) {
 		block.points[i] = Eighth(coordinates)
 	}
-	return block, hashNoncePoints(share.ID, block.points[:count])
+	hashes := make([]schema.Hash, count)
+	hashNoncePoints(hashes, share.ID, block.points[:count])
+	return block, hashes
 }
 
 // deriveEighths returns an eighth of each of the first scalarCount scalars times the base point.
 func (b *NonceBlock) deriveEighths(scalarCount int) []curve.Point {
-	inputs := make([]nonceInput, scalarCount)
-	for i := range inputs {
-		b.writeInput(&inputs[i], i)
+	inputs := nonceInputPool.Borrow(scalarCount)
+	for i := range inputs.Elements {
+		b.writeInput(&inputs.Elements[i], i)
 	}
-	scalars := deriveScalars(inputs)
-	defer clear(scalars)
+	derived := deriveScalars(inputs)
+	defer derived.Erase()
+	scalars := derived.Elements
 	for i := range scalars {
 		scalars[i].Multiply(&scalars[i], inverseCofactor)
 	}
@@ -93,14 +104,15 @@ func (b *NonceBlock) writeInput(input *nonceInput, scalarIndex int) {
 	input[len(input)-1] = byte(scalarIndex)
 }
 
-// deriveScalars erases inputs.
-func deriveScalars(inputs []nonceInput) []edwards25519.Scalar {
-	defer clear(inputs)
-	messages, scalars := make([][]byte, len(inputs)), make([]edwards25519.Scalar, len(inputs))
-	for i := range inputs {
-		messages[i] = inputs[i][:]
+// deriveScalars erases inputs, and the caller must erase the result.
+func deriveScalars(inputs *scratch.Slice[nonceInput]) *scratch.Slice[edwards25519.Scalar] {
+	defer inputs.Erase()
+	messages, scalars := messagePool.Borrow(len(inputs.Elements)), scalarPool.Borrow(len(inputs.Elements))
+	defer messages.Erase()
+	for i := range inputs.Elements {
+		messages.Elements[i] = inputs.Elements[i][:]
 	}
-	hashToScalars(scalars, messages)
+	hashToScalars(scalars.Elements, messages.Elements)
 	return scalars
 }
 
@@ -132,19 +144,21 @@ func ExtractNonces(blocks []NonceBlock) []Nonce {
 		unusedCount := bits.OnesCount64(blocks[i].unusedMask)
 		count, scalarCount = count+unusedCount, scalarCount+unusedCount*blocks[i].countHalves()
 	}
-	nonces, inputs := make([]Nonce, 0, count), make([]nonceInput, 0, scalarCount) // growth would leave copies behind
+	nonces, inputs := make([]Nonce, 0, count), nonceInputPool.Borrow(scalarCount) // growth would leave copies behind
+	unwritten := inputs.Elements
 	for i := range blocks {
 		block := &blocks[i]
 		for mask := block.unusedMask; mask != 0; mask &= mask - 1 {
 			nonces = append(nonces, Nonce{isHashed: block.points != nil})
 			for half := range block.countHalves() {
-				inputs = inputs[:len(inputs)+1]
-				block.writeInput(&inputs[len(inputs)-1], block.countHalves()*bits.TrailingZeros64(mask)+half)
+				block.writeInput(&unwritten[0], block.countHalves()*bits.TrailingZeros64(mask)+half)
+				unwritten = unwritten[1:]
 			}
 		}
 	}
-	scalars := deriveScalars(inputs)
-	defer clear(scalars)
+	derived := deriveScalars(inputs)
+	defer derived.Erase()
+	scalars := derived.Elements
 	for i := range nonces {
 		if nonces[i].hiding, scalars = scalars[0], scalars[1:]; !nonces[i].isHashed {
 			nonces[i].binding, scalars = scalars[0], scalars[1:]
@@ -163,11 +177,11 @@ func (b *NonceBlock) countHalves() int {
 
 // hashToScalars is hashToScalar for each message.
 func hashToScalars(scalars []edwards25519.Scalar, messages [][]byte) {
-	digests := make([][sha512.Size]byte, len(messages))
-	defer clear(digests)
-	batchhash.Sum512(digests, messages)
-	for i := range digests {
-		_, _ = scalars[i].SetUniformBytes(digests[i][:]) // fails only on a wrong length
+	digests := digestPool.Borrow(len(messages))
+	defer digests.Erase()
+	batchhash.Sum512(digests.Elements, messages)
+	for i := range digests.Elements {
+		_, _ = scalars[i].SetUniformBytes(digests.Elements[i][:]) // fails only on a wrong length
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lomafreight/septet/internal/base/scratch"
 	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/crypto/curve"
 )
@@ -16,6 +17,8 @@ const bindingFactorDomain = "septet/v1/frost3/binding-factor/"
 
 // challengeGroupLength challenges share a buffer.
 const challengeGroupLength = 16
+
+var bufferPool scratch.Pool[batchhash.Buffer]
 
 // An Input is one message to sign.
 type Input struct {
@@ -149,7 +152,9 @@ func decodeBatch(signers *SignerSet, inputs []Input, sums []Commitment) (b *Batc
 // deriveChallenges encodes groupCommitments and computes the challenges of RFC 8032.
 func (b *Batch) deriveChallenges(inputs []Input) {
 	coordinates := curve.Normalize(b.groupCommitments)
-	var buffer batchhash.Buffer
+	borrowed := bufferPool.Borrow(1)
+	defer borrowed.Release()
+	buffer := &borrowed.Elements[0]
 	for start := 0; start < len(inputs); start += challengeGroupLength {
 		buffer.Reset()
 		for i := start; i < min(start+challengeGroupLength, len(inputs)); i++ {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/scratch"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/crypto/curve"
@@ -20,8 +21,13 @@ const (
 	transcriptDomain  = "septet/v1/signing-transcript/"
 )
 
-// hashNoncePoints returns the commitment of signer to each point, which determines the point if that decodes.
-func hashNoncePoints(signer schema.MemberID, points []Eighth) []schema.Hash {
+var (
+	bytePool scratch.Pool[byte]
+	hashPool scratch.Pool[schema.Hash]
+)
+
+// hashNoncePoints sets hashes to the commitment of signer to each point, which determines the point if that decodes.
+func hashNoncePoints(hashes []schema.Hash, signer schema.MemberID, points []Eighth) {
 	const groupLength = 16
 	var inputs [groupLength][len(nonceHashDomain) + 2 + 32]byte
 	var messages [groupLength][]byte
@@ -29,7 +35,6 @@ func hashNoncePoints(signer schema.MemberID, points []Eighth) []schema.Hash {
 		binary.BigEndian.AppendUint16(append(inputs[i][:0], nonceHashDomain...), uint16(signer))
 		messages[i] = inputs[i][:]
 	}
-	hashes := make([]schema.Hash, len(points))
 	for start := 0; start < len(points); start += groupLength {
 		group := points[start:min(start+groupLength, len(points))]
 		for i := range group {
@@ -37,12 +42,13 @@ func hashNoncePoints(signer schema.MemberID, points []Eighth) []schema.Hash {
 		}
 		batchhash.Sum256(hashes[start:], messages[:len(group)])
 	}
-	return hashes
 }
 
 // DigestNonceHashes returns one signer's commitment to a session, given its nonce hash for each input.
 func DigestNonceHashes(hashes []schema.Hash) schema.Hash {
-	input := append(make([]byte, 0, len(nonceDigestDomain)+sha256.Size*len(hashes)), nonceDigestDomain...)
+	borrowed := bytePool.Borrow(len(nonceDigestDomain) + sha256.Size*len(hashes))
+	defer borrowed.Release()
+	input := append(borrowed.Elements[:0], nonceDigestDomain...)
 	for i := range hashes {
 		input = append(input, hashes[i][:]...)
 	}
@@ -116,7 +122,9 @@ func (t *Transcript) OpenNonces(share *SecretShare, nonces []NonceBlock) (Openin
 }
 
 func (t *Transcript) checkNonceDigest(signer int, points []Eighth) error {
-	if DigestNonceHashes(hashNoncePoints(t.signers.ids[signer], points)) != t.nonceDigests[signer] {
+	hashes := hashPool.Borrow(len(points))
+	defer hashes.Release()
+	if hashNoncePoints(hashes.Elements, t.signers.ids[signer], points); DigestNonceHashes(hashes.Elements) != t.nonceDigests[signer] {
 		return errors.New("nonce points do not have the committed digest")
 	}
 	return nil
