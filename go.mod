@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	filippo.io/bigmod v0.1.0
 	filippo.io/edwards25519 v1.2.0
+	filippo.io/nistec v0.0.4
 	filippo.io/torchwood v0.6.1
 	github.com/cloudflare/circl v1.7.0
 	github.com/go-jose/go-jose/v4 v4.1.9

@@ -64,13 +64,32 @@ func hashLeaf(salt *[16]byte, number uint8, id Hash) pathHash {
 
 // ComputeRoot returns the salt and the root hash of the tree in which the request with id has this path.
 func (p *SignaturePath) ComputeRoot(id Hash) (saltedRoot Hash) {
+	return new(PathCache).ComputeRoot(p, id)
+}
+
+// A PathCache holds the last inner node of each number, so that the consecutive requests of one tree take two hashes
+// each, and not six. It changes no result. The zero value is empty.
+type PathCache struct {
+	nodes [MaxRequestsPerSignature]struct {
+		salt                [16]byte
+		first, second, hash pathHash
+		isValid             bool
+	}
+}
+
+// ComputeRoot is that of SignaturePath.
+func (c *PathCache) ComputeRoot(p *SignaturePath, id Hash) (saltedRoot Hash) {
 	hash := hashLeaf(&p.salt, p.leafNumber, id)
 	for i, number := 0, p.leafNumber; number > 1; i, number = i+1, number/2 {
-		if number%2 == 0 {
-			hash = hashNode(&p.salt, number/2, false, hash, p.siblings[i])
-		} else {
-			hash = hashNode(&p.salt, number/2, false, p.siblings[i], hash)
+		first, second, node := hash, p.siblings[i], &c.nodes[number/2]
+		if number%2 == 1 {
+			first, second = second, first
 		}
+		if !node.isValid || node.salt != p.salt || node.first != first || node.second != second {
+			node.salt, node.first, node.second, node.isValid = p.salt, first, second, true
+			node.hash = hashNode(&p.salt, number/2, false, first, second)
+		}
+		hash = node.hash
 	}
 	return Hash(append(append(saltedRoot[:0], p.salt[:]...), hash[:]...))
 }

@@ -51,6 +51,21 @@ func TestSharedSignatureCoversEveryBit(t *testing.T) {
 	}
 }
 
+func TestPathCacheGivesTheSameRootForEveryCorruption(t *testing.T) {
+	requests, genesis := signTogether(7), schema.Hash{1}
+	encoded := requests[3].Marshal()
+	var cache schema.PathCache
+	for bit := range 8 * len(encoded) {
+		corrupted := slices.Clone(encoded)
+		corrupted[bit/8] ^= 1 << (bit % 8)
+		cache.ComputeRoot(requests[bit%7].Path, requests[bit%7].ID(genesis))
+		if request, err := schema.ParseRequest(corrupted); err == nil && request.Path != nil &&
+			cache.ComputeRoot(request.Path, request.ID(genesis)) != request.Path.ComputeRoot(request.ID(genesis)) {
+			t.Errorf("the cache changes the root with bit %d flipped", bit)
+		}
+	}
+}
+
 // This follows docs/formats.md, for the second of three requests.
 func TestSharedSignatureMatchesItsSpecification(t *testing.T) {
 	genesis, requests := schema.Hash{1}, signTogether(3)

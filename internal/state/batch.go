@@ -112,6 +112,21 @@ func (c *SignatureCache) checkCryptography(genesis schema.Hash, requests []Verif
 		items = append(items, edsig.Item{PublicKey: key, Message: message, Signature: signature})
 	}
 	sharedItems := map[sharedSignature]int{}
+	var paths schema.PathCache
+	const noRun, cachedRun = -1, -2
+	findSharedItem := func(shared sharedSignature) int {
+		if itemIndex, found := sharedItems[shared]; found {
+			return itemIndex
+		}
+		if c.hasSignature(shared) {
+			return cachedRun
+		}
+		sharedItems[shared] = len(items)
+		items = append(items, edsig.Item{PublicKey: shared.author, Message: schema.RequestTreeMessage(genesis, shared.saltedRoot), Signature: shared.signature})
+		return len(items) - 1
+	}
+	// The requests of one signature are mostly adjacent, and then need one lookup.
+	run, runItemIndex := sharedSignature{}, noRun
 	for i := range requests {
 		request := &requests[i]
 		if request.Refusal != nil {
@@ -124,12 +139,11 @@ func (c *SignatureCache) checkCryptography(genesis schema.Hash, requests []Verif
 		if request.Path == nil {
 			addItem(i, request.Author, schema.RequestMessage(genesis, request.ID), request.Signature)
 		} else {
-			shared := sharedSignature{request.Author, request.Path.ComputeRoot(request.ID), request.Signature}
-			if itemIndex, found := sharedItems[shared]; found {
-				dependencies = append(dependencies, dependency{i, itemIndex})
-			} else if !c.hasSignature(shared) {
-				sharedItems[shared] = len(items)
-				addItem(i, request.Author, schema.RequestTreeMessage(genesis, shared.saltedRoot), request.Signature)
+			if shared := (sharedSignature{request.Author, paths.ComputeRoot(request.Path, request.ID), request.Signature}); runItemIndex == noRun || shared != run {
+				run, runItemIndex = shared, findSharedItem(shared)
+			}
+			if runItemIndex != cachedRun {
+				dependencies = append(dependencies, dependency{i, runItemIndex})
 			}
 		}
 		for _, approval := range request.Approvals {

@@ -9,13 +9,13 @@ import (
 
 // A Union codes the implementations of an interface T as a one-byte tag and the variant's fields.
 type Union[T Message] struct {
-	types map[uint8]reflect.Type
+	types [256]reflect.Type
 	tags  map[reflect.Type]uint8
 }
 
 // NewUnion returns the Union of variants, which maps each tag to a pointer of the variant's type.
 func NewUnion[T Message](variants map[uint8]T) *Union[T] {
-	union := &Union[T]{types: map[uint8]reflect.Type{}, tags: map[reflect.Type]uint8{}}
+	union := &Union[T]{tags: map[reflect.Type]uint8{}}
 	for tag, variant := range variants {
 		union.types[tag] = reflect.TypeOf(variant).Elem()
 		union.tags[reflect.TypeOf(variant)] = tag
@@ -25,13 +25,14 @@ func NewUnion[T Message](variants map[uint8]T) *Union[T] {
 
 // Code codes *value. After a decoding error *value may be nil.
 func (u *Union[T]) Code(c *Codec, value *T) {
-	tag, known := u.tags[reflect.TypeOf(*value)]
-	Uint8(c, &tag)
-	if c.decoding {
-		var variant reflect.Type
-		variant, known = u.types[tag]
-		if known {
-			*value, _ = reflect.TypeAssert[T](reflect.New(variant))
+	var tag uint8
+	var known bool
+	if !c.decoding {
+		tag, known = u.tags[reflect.TypeOf(*value)]
+	}
+	if Uint8(c, &tag); c.decoding {
+		if known = u.types[tag] != nil; known {
+			*value, _ = reflect.TypeAssert[T](reflect.New(u.types[tag]))
 		}
 	}
 	if !known {
@@ -71,7 +72,9 @@ func (t *tagged[T]) Wire(c *Codec) { t.union.Code(c, &t.value) }
 // ListTypeNames returns the names of the variants' types, in ascending order.
 func (u *Union[T]) ListTypeNames() (names []string) {
 	for _, variant := range u.types {
-		names = append(names, variant.Name())
+		if variant != nil {
+			names = append(names, variant.Name())
+		}
 	}
 	slices.Sort(names)
 	return names

@@ -17,8 +17,6 @@ import (
 	"fmt"
 	"math"
 	"sync"
-
-	"golang.org/x/crypto/cryptobyte"
 )
 
 // ErrTruncated reports input that ends inside a value.
@@ -32,8 +30,10 @@ type Message interface {
 
 // A Codec either encodes or decodes. It keeps the first error and ignores later fields.
 type Codec struct {
-	output   []byte
-	input    cryptobyte.String
+	output []byte
+	// offset is the length of the input that is consumed. Advancing it needs no write barrier.
+	input    []byte
+	offset   int
 	decoding bool
 	err      error
 }
@@ -113,8 +113,8 @@ func mustEncode(message Message, encoded []byte, err error) []byte {
 // Unmarshal decodes all of data into message.
 func Unmarshal(data []byte, message Message) error {
 	c := runCodec(Codec{input: data, decoding: true}, message)
-	if c.err == nil && !c.input.Empty() {
-		c.err = fmt.Errorf("%d trailing bytes", len(c.input))
+	if c.err == nil && c.countUnread() > 0 {
+		c.err = fmt.Errorf("%d trailing bytes", c.countUnread())
 	}
 	if c.err != nil {
 		return fmt.Errorf("decode %T: %w", message, c.err)
@@ -163,7 +163,9 @@ func (c *Codec) Bool(value *bool) {
 // its encoding, and whose earlier form never starts with prefix.
 func (c *Codec) Marker(isPresent *bool, prefix string) {
 	if c.decoding {
-		c.input, *isPresent = bytes.CutPrefix(c.input, []byte(prefix))
+		if *isPresent = bytes.HasPrefix(c.input[c.offset:], []byte(prefix)); *isPresent {
+			c.offset += len(prefix)
+		}
 	} else if *isPresent {
 		c.output = append(c.output, prefix...)
 	}
@@ -230,7 +232,7 @@ func Slice[T any](c *Codec, elements *[]T, maxCount int, codeElement func(*Codec
 	*elements = nil
 	if count > 0 {
 		// The count is untrusted: preallocate no more than the remaining input can justify.
-		*elements = make([]T, 0, min(count, 1+len(c.input)/16))
+		*elements = make([]T, 0, min(count, 1+c.countUnread()/16))
 	}
 	for i := 0; i < count && c.err == nil; i++ {
 		var zero T
@@ -293,7 +295,7 @@ func Extension[T comparable](c *Codec, value *T, codeValue func(*Codec, *T)) {
 	var zero T
 	switch {
 	case !c.decoding && *value == zero:
-	case c.decoding && c.input.Empty():
+	case c.decoding && c.countUnread() == 0:
 		*value = zero
 	default:
 		codeValue(c, value)
@@ -349,10 +351,12 @@ func (c *Codec) read(length int) []byte {
 	if c.err != nil || length == 0 {
 		return nil
 	}
-	var data []byte
-	if !c.input.ReadBytes(&data, length) {
-		c.Fail(ErrTruncated)
+	if uint(length) > uint(c.countUnread()) {
+		c.err = ErrTruncated
 		return nil
 	}
-	return data[:length:length]
+	c.offset += length
+	return c.input[c.offset-length : c.offset : c.offset]
 }
+
+func (c *Codec) countUnread() int { return len(c.input) - c.offset }

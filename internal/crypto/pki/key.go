@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/bits"
 
+	"filippo.io/nistec"
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
@@ -64,6 +65,10 @@ func CheckPublicKeyInfo(der []byte) error {
 	}
 	switch string(algorithm) {
 	case algorithmP256:
+		// Every replica checks each key, and crypto/ecdh would make five allocations around the same code.
+		if _, err := nistec.NewP256Point().SetBytes(key); err == nil && bytes.HasPrefix(key, []byte{4}) {
+			return nil
+		}
 		return checkPoint(ecdh.P256(), key)
 	case algorithmP384:
 		return checkPoint(ecdh.P384(), key)
