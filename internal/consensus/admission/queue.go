@@ -11,6 +11,7 @@ package admission
 import (
 	"cmp"
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
@@ -100,8 +101,12 @@ const (
 // An accountRank is an account's element in one order.
 type accountRank[T any] struct {
 	*accountQueue[T]
-	order, heapIndex int
+	heapIndex int
+	// key is compared lexicographically. It is a copy, so that a comparison follows no pointer to a ticket.
+	key rankKey
 }
+
+type rankKey [4]int64
 
 // Len returns the number of queued values.
 func (q *Queue[T]) Len() int { return q.valueCount }
@@ -127,7 +132,7 @@ func (q *Queue[T]) PushAt(value T, account Account, priority schema.Priority, de
 	if owner == nil {
 		owner = &accountQueue[T]{queue: q, account: account, limit: initialAccountLimit, lastTurn: q.eventCount}
 		for order := range owner.ranks {
-			owner.ranks[order] = accountRank[T]{accountQueue: owner, order: order}
+			owner.ranks[order] = accountRank[T]{accountQueue: owner}
 		}
 		if q.accounts == nil {
 			q.accounts = map[Account]*accountQueue[T]{}
@@ -293,13 +298,16 @@ func (a *accountQueue[T]) applyChange(change func()) {
 	a.addToCounts(+1)
 	for order := range a.ranks {
 		accounts, rank := &a.queue.orders[order], &a.ranks[order]
-		switch isOrdered := len(a.queued) > 0; {
-		case wasOrdered && isOrdered:
-			heap.Fix(accounts, rank.heapIndex)
-		case wasOrdered:
-			heap.Remove(accounts, rank.heapIndex)
-		case isOrdered:
+		if len(a.queued) == 0 {
+			if wasOrdered {
+				heap.Remove(accounts, rank.heapIndex)
+			}
+		} else if key := a.computeKey(order); !wasOrdered {
+			rank.key = key
 			heap.Push(accounts, rank)
+		} else if key != rank.key {
+			rank.key = key
+			heap.Fix(accounts, rank.heapIndex)
 		}
 	}
 }
@@ -318,28 +326,29 @@ func (t *Ticket[T]) SetHeapIndex(index int) { t.heapIndex = index }
 // IsBefore orders the values of one account. A deadline less its position says how urgent the value was on arrival.
 func (t *Ticket[T]) IsBefore(other *Ticket[T]) bool {
 	if t.owner.newestFirstCount == 0 {
-		return t.isMoreUrgent(other)
+		return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline, other.deadline), cmp.Compare(t.arrival, other.arrival)) < 0
 	}
 	return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline-t.position, other.deadline-other.position), cmp.Compare(other.arrival, t.arrival)) < 0
-}
-
-func (t *Ticket[T]) isMoreUrgent(other *Ticket[T]) bool {
-	return cmp.Or(cmp.Compare(t.priority, other.priority), cmp.Compare(t.deadline, other.deadline), cmp.Compare(t.arrival, other.arrival)) < 0
 }
 
 func (r *accountRank[T]) SetHeapIndex(index int) { r.heapIndex = index }
 
 func (r *accountRank[T]) IsBefore(other *accountRank[T]) bool {
-	switch {
-	case r.isAtLimit() != other.isAtLimit():
-		return other.isAtLimit()
-	case r.order == byUrgency:
-		return r.queued[0].isMoreUrgent(other.queued[0])
-	case r.order == bySparseness && r.isSparse() != other.isSparse():
-		return r.isSparse()
-	case r.order == bySparseness && r.isSparse() && r.queued[0].position != other.queued[0].position:
-		return r.queued[0].position < other.queued[0].position
+	return slices.Compare(r.key[:], other.key[:]) < 0
+}
+
+// computeKey takes an account with queued values. In every order, those at their limit come last.
+func (a *accountQueue[T]) computeKey(order int) (key rankKey) {
+	switch first := a.queued[0]; {
+	case order == byUrgency:
+		key = rankKey{0, int64(first.priority), int64(first.deadline), int64(first.arrival)}
+	case order == bySparseness && a.isSparse():
+		key = rankKey{0, 0, int64(first.position), int64(a.lastTurn)}
 	default:
-		return r.lastTurn < other.lastTurn
+		key = rankKey{0, 1, 0, int64(a.lastTurn)}
 	}
+	if a.isAtLimit() {
+		key[0] = 1
+	}
+	return key
 }

@@ -52,5 +52,5 @@ func (e *Exchange) ExpandProposal(compact *peermsg.CompactProposal) pbft.Message
 			return &compact.Vote
 		}
 	}
-	return &pbft.Proposal{Vote: compact.Vote, Payload: wire.Marshal(&batch)}
+	return &pbft.Proposal{Vote: compact.Vote, Payload: wire.Append(make([]byte, 0, length), &batch)}
 }

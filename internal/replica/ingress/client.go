@@ -22,6 +22,9 @@ type Client struct {
 	// payer is that of the connection's own calls in the state of payerSlot. Its Relay is set if key is a granted relay's.
 	payer     admission.Payer
 	payerSlot uint64
+	// hostAccount, unless empty, is that of hostKey in the same state. A relay sends a host's requests together.
+	hostKey     schema.PublicKey
+	hostAccount admission.Account
 	// awaited holds the calls that are neither answered nor cancelled, by ID.
 	awaited         map[uint64]*waiter
 	submissionCount int
@@ -54,7 +57,7 @@ func (c *Client) Close() {
 // getPayer follows the state, since a host enrols, is revoked or loses its grant on an open connection.
 func (c *Client) getPayer() admission.Payer {
 	if view := c.frontend.Executor.GetView(); c.payer.Account == "" || c.payerSlot != view.Seal().Slot {
-		c.payer, c.payerSlot = admission.Payer{Account: getCallerAccount(view, c.key)}, view.Seal().Slot
+		c.payer, c.payerSlot, c.hostAccount = admission.Payer{Account: getCallerAccount(view, c.key)}, view.Seal().Slot, ""
 		if _, isRelay := view.FindRelay(c.key); isRelay {
 			c.payer.Relay = c.payer.Account
 		}
@@ -101,7 +104,10 @@ func (c *Client) SubmitRelayed(id uint64, call *protocol.RelayedSubmit, reply fu
 	}
 	w := &waiter{client: c, payer: c.getPayer(), key: c.key, callID: id, relayed: call, reply: reply}
 	if w.payer.Relay != "" {
-		w.payer.Account, w.key = getCallerAccount(c.frontend.Executor.GetView(), call.Host), call.Host
+		if c.hostAccount == "" || c.hostKey != call.Host {
+			c.hostKey, c.hostAccount = call.Host, getCallerAccount(c.frontend.Executor.GetView(), call.Host)
+		}
+		w.payer.Account, w.key = c.hostAccount, call.Host
 	}
 	return c.startCall(call.Request, w)
 }

@@ -24,7 +24,7 @@ func TestStalledRequestsAreSignedEarlyOnlyAtALightLoad(t *testing.T) {
 		batch := &ordering.Batch{Slot: f.frontend.Executor.GetSlot() + 1}
 		for number := range requestCount {
 			s := f.frontend.addSubmission(nil, schema.Hash{byte(number)}, &waiter{})
-			s.inWindow, s.Verified.Request = true, &schema.Request{Operation: new(schema.Issue)}
+			f.frontend.window[s.Digest], s.inWindow, s.Verified.Request = s, true, &schema.Request{Operation: new(schema.Issue)}
 			batch.Digests = append(batch.Digests, s.Digest)
 		}
 		f.Clock.RunFor(time.Second)

@@ -61,6 +61,9 @@ func (f *Frontend) RetryOverdue() {
 
 func (f *Frontend) listOverdue(submissions []*submission) (overdue []*submission) {
 	for _, s := range submissions {
+		if !f.Proposer.IsResendDue(s.forwardedAt) { // The later ones have entered the window after it.
+			break
+		}
 		if s.slot <= f.Executor.GetSlot() && f.Proposer.IsResendDue(s.sentAt) {
 			overdue = append(overdue, s)
 		}
@@ -72,7 +75,7 @@ func (f *Frontend) listOverdue(submissions []*submission) (overdue []*submission
 // ObserveDecision stops timing the requests of batch, whatever their outcome.
 func (f *Frontend) ObserveDecision(batch *ordering.Batch) {
 	for _, digest := range batch.Digests {
-		if s := f.submissions[digest]; s != nil && s.inWindow {
+		if s := f.window[digest]; s != nil {
 			s.isDecided, s.slot = true, batch.Slot
 		}
 	}

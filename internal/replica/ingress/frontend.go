@@ -68,7 +68,9 @@ type Frontend struct {
 	Config
 	// submissions holds every unanswered request by the digest of its encoding.
 	submissions map[schema.Hash]*submission
-	backlog     backlog
+	// window has those that are inWindow. Each request of each batch is looked up, and this map stays in the processor's cache.
+	window  map[schema.Hash]*submission
+	backlog backlog
 	// rsaBacklog counts the RSA requests in the window, which windowRequests omits.
 	rsaBacklog backlog
 
@@ -110,7 +112,7 @@ type Counters struct {
 
 // Init prepares an empty Frontend.
 func (f *Frontend) Init(config Config) {
-	f.Config, f.backlog, f.rsaBacklog = config, newBacklog(), newBacklog()
+	f.Config, f.window, f.backlog, f.rsaBacklog = config, map[schema.Hash]*submission{}, newBacklog(), newBacklog()
 	f.completion = completion{Config: &f.Config, finishSubmission: f.finishSubmission}
 }
 
@@ -120,9 +122,9 @@ func (f *Frontend) GetCounters() Counters { return f.counters }
 // GetLatency returns the smoothed time from forwarding a request to answering it.
 func (f *Frontend) GetLatency() time.Duration { return f.estimator.latency }
 
-// FindAdmitted returns the unanswered request with digest if it has passed admission, or nil.
+// FindAdmitted returns the unanswered request with digest if it is in the window, or nil.
 func (f *Frontend) FindAdmitted(digest schema.Hash) *ordering.Request {
-	if s := f.submissions[digest]; s != nil && s.admitted {
+	if s := f.window[digest]; s != nil {
 		return &s.Request
 	}
 	return nil
@@ -237,6 +239,7 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 	now := f.Scheduler.Now()
 	f.releaseTickets(s, s.executed && !s.isReplay)
 	if s.inWindow {
+		delete(f.window, s.Digest)
 		if s.inWindow = false; s.usesRSA() {
 			f.rsaBacklog.release(s.rsaPayer, 1)
 		} else {

@@ -82,7 +82,7 @@ func (f *Frontend) moveToWindow(s *submission) {
 		f.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
 		return
 	}
-	s.inWindow, s.forwardedAt = true, f.Scheduler.Now()
+	s.inWindow, s.forwardedAt, f.window[s.Digest] = true, f.Scheduler.Now(), s
 	switch {
 	case isLogged:
 		s.isReplay = !f.completion.isFailover(s, index)
@@ -100,7 +100,7 @@ func (f *Frontend) moveToWindow(s *submission) {
 func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 	var positions []int
 	for position, digest := range batch.Digests {
-		if s := f.submissions[digest]; s != nil && s.inWindow && s.slot == 0 {
+		if s := f.window[digest]; s != nil && s.slot == 0 {
 			s.slot = batch.Slot
 			if !s.IsControl() && !s.executed && s.isCertificate() && !s.usesRSA() {
 				positions = append(positions, position)
@@ -130,8 +130,8 @@ func (f *Frontend) signEarly(batch *ordering.Batch, positions []int) {
 // ObserveExecution takes the outcomes of a batch whose requests have the given digests.
 func (f *Frontend) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) {
 	for j, digest := range digests {
-		s := f.submissions[digest]
-		if s == nil || !s.inWindow || s.executed {
+		s := f.window[digest]
+		if s == nil || s.executed {
 			continue
 		}
 		switch outcome := batch.Outcomes[j]; {
@@ -175,11 +175,13 @@ func (f *Frontend) completeLogged(maxCount int) {
 }
 
 func (f *Frontend) removeExecuted() {
-	isExecuted := func(s *submission) bool { return s.executed || !s.inWindow }
-	f.forwarded, f.control = slices.DeleteFunc(f.forwarded, isExecuted), slices.DeleteFunc(f.control, isExecuted)
-	f.unexecutedBytes = 0
-	for _, s := range slices.Concat(f.forwarded, f.control) {
-		f.unexecutedBytes += len(s.Encoded)
+	releaseIfExecuted := func(s *submission) bool {
+		isExecuted := s.executed || !s.inWindow
+		if isExecuted {
+			f.unexecutedBytes -= len(s.Encoded)
+		}
+		return isExecuted
 	}
+	f.forwarded, f.control = slices.DeleteFunc(f.forwarded, releaseIfExecuted), slices.DeleteFunc(f.control, releaseIfExecuted)
 	f.forwarding.Request(f.Scheduler, f.fillWindow)
 }
