@@ -83,7 +83,8 @@ It needs Linux. The exit status is 1 if a request failed or an answer was wrong.
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of processes for the hosts, a multiple of 3 (default: by the size)")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of each phase that has one (default: its own)")
 	flags.IntVar(&options.Window, "window", 0, "most requests that are pending in a burst or a cold restart (default: all at once)")
-	flags.BoolVar(&options.HasTimeline, "timeline", false, "also print the growth of the log and the cores of replicas, relays and hosts every 8 s")
+	flags.DurationVar(&options.TimelineInterval, "timeline", 0, "also print the growth of the log, the cores of replicas, relays and hosts, and the p99 for each `interval`")
+	flags.Lookup("timeline").NoOptDefVal = "8s"
 	flags.BoolVar(&options.HasDedicatedRelay, "dedicated-relay", false, "give the first relay to the hosts that look up names, and report its cost")
 	flags.StringVar(&options.ReplicaCPUs, "replica-cpus", "", "`list` of processors to which taskset confines all replicas")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "`directory` for the profiles PHASE-ROLE.pprof and PHASE-ROLE.heap of r3, relay1 and shard0, and all metrics")

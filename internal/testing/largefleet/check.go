@@ -107,9 +107,10 @@ func (c *checker) checkInstances(service int, isComplete bool, minSize, maxSize 
 		}
 		known, stopAt := &c.rows[instance], c.instances[instance].stopAt
 		// The receipt of a removal may still be on its way, so the plan decides whether one can have been sent.
-		mayBeRemoved := known.StopIndex < maxSize && stopAt > 0 && stopAt <= c.phaseStart+elapsed+maxClockSkew
+		mayBeRemoved := (known.StopIndex < maxSize || known.IsStopRepeated) && stopAt > 0 && stopAt <= c.phaseStart+elapsed+maxClockSkew
 		if known.StartIndex > 0 && known.StartIndex < minSize && !mayBeRemoved {
-			return 0, fmt.Errorf("answer under a head of size %d lacks %s of the live host %d, which entry %d registered", minSize, c.getName(instance), c.instances[instance].host, known.StartIndex)
+			return 0, fmt.Errorf("answer under a head of size %d lacks %s of the live host %d, which entry %d registered (removal: entry %d, plan time %v)",
+				minSize, c.getName(instance), c.instances[instance].host, known.StartIndex, known.StopIndex, stopAt)
 		}
 	}
 	return lostCount, nil

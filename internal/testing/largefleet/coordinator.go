@@ -18,6 +18,7 @@ import (
 // A coordinator sets the fleet up, chooses the start time of each phase, passes receipts on and reports the results.
 type coordinator struct {
 	*Options
+	listener net.Listener
 	// hellos gets each participant that has connected.
 	hellos   chan participant
 	adminKey ed25519.PrivateKey
@@ -47,11 +48,11 @@ func runCoordinator(ctx context.Context, options *Options, phases []phase) error
 	defer listener.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &coordinator{Options: options, hellos: make(chan participant), samples: map[string]*machineUsage{}}
+	c := &coordinator{Options: options, listener: listener, hellos: make(chan participant), samples: map[string]*machineUsage{}}
 	if err := c.loadState(); err != nil {
 		return err
 	}
-	go c.acceptParticipants(ctx, listener)
+	go c.acceptParticipants(ctx)
 	go c.forwardReceipts(ctx)
 	faults, err := c.run(ctx, phases)
 	var closes sync.WaitGroup
@@ -106,9 +107,9 @@ func (c *coordinator) run(ctx context.Context, phases []phase) (faults []error, 
 	return faults, nil
 }
 
-func (c *coordinator) acceptParticipants(ctx context.Context, listener net.Listener) {
+func (c *coordinator) acceptParticipants(ctx context.Context) {
 	for {
-		connection, err := listener.Accept()
+		connection, err := c.listener.Accept()
 		if err != nil {
 			return
 		}

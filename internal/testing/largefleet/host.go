@@ -52,6 +52,20 @@ type clusterWithoutWatch struct{ reconcile.Cluster }
 
 func (clusterWithoutWatch) Watch(*sched.Scope, names.Query, func(names.Answer)) {}
 
+// An observedCluster shows the shard each operation for which the reconciler creates a request.
+type observedCluster struct {
+	reconcile.Cluster
+	observe func(schema.Operation)
+}
+
+func (c observedCluster) Execute(scope *sched.Scope, validity time.Duration, build func(*schema.Head) schema.Operation, done func(*schema.Receipt, error)) {
+	c.Cluster.Execute(scope, validity, func(head *schema.Head) schema.Operation {
+		operation := build(head)
+		c.observe(operation)
+		return operation
+	}, done)
+}
+
 func (s *fleetSetup) deriveOperatorKey(shardIndex int) ed25519.PrivateKey {
 	return s.deriveHostKey(int32(-1 - shardIndex))
 }
@@ -115,6 +129,7 @@ func (s *shard) startHost(number int32) {
 	h := &simulatedHost{Host: core, number: number}
 	s.hosts[int(number)/s.ShardCount] = h
 	h.Submitter.Commits.Subscribe(s.observeCommit)
+	h.Endpoints.Cluster = observedCluster{h.Endpoints.Cluster, s.countRemovalRequest}
 	if int(number) >= s.ResolverCount {
 		h.Endpoints.Cluster = clusterWithoutWatch{h.Endpoints.Cluster}
 		return
@@ -128,14 +143,10 @@ func (s *shard) startHost(number int32) {
 func (s *shard) observeCommit(result *submit.Result) {
 	s.outbox.addTree(result.Receipt.Head.Tree)
 	s.recordTree(time.Now(), result.Receipt.Head.Tree)
-	switch operation := result.Request.Operation.(type) {
-	case *schema.OpenIncarnation:
+	if _, isOpen := result.Request.Operation.(*schema.OpenIncarnation); isOpen {
 		s.result.OpenCount++
-	case *schema.Deregister:
-		s.observeRemoval(operation.Name, result.Receipt)
-	case *schema.Release:
-		s.observeRemoval(operation.Name, result.Receipt)
 	}
+	s.observeRemoval(result.Request.Operation, result.Receipt)
 }
 
 // dialCounts count the sockets that hosts open, on any goroutine.

@@ -22,7 +22,8 @@ type instance struct {
 	// request is nil while none is pending.
 	request *sched.Scope
 	// removal lasts from the stop until the receipt of the endpoint's removal.
-	removal *sched.Scope
+	removal             *sched.Scope
+	removalRequestCount int
 }
 
 func (i *instance) IsIssueDue() bool { return i.request != nil }
@@ -109,11 +110,32 @@ func (s *shard) stopInstance(e event) {
 	h.Endpoints.Release(name)
 }
 
-func (s *shard) observeRemoval(name schema.InstanceName, receipt *schema.Receipt) {
-	number, _ := s.findInstance(name)
-	if stopped := s.running[number]; stopped != nil && stopped.removal != nil {
-		s.rows[number].StopIndex = receipt.Index
-		s.publishRow(number)
+// findStopped returns the stopped instance whose endpoint operation removes, or nil.
+func (s *shard) findStopped(operation schema.Operation) *instance {
+	var name schema.InstanceName
+	switch operation := operation.(type) {
+	case *schema.Deregister:
+		name = operation.Name
+	case *schema.Release:
+		name = operation.Name
+	}
+	if number, found := s.findInstance(name); found && s.running[number] != nil && s.running[number].removal != nil {
+		return s.running[number]
+	}
+	return nil
+}
+
+func (s *shard) countRemovalRequest(operation schema.Operation) {
+	if stopped := s.findStopped(operation); stopped != nil {
+		stopped.removalRequestCount++
+	}
+}
+
+func (s *shard) observeRemoval(operation schema.Operation, receipt *schema.Receipt) {
+	if stopped := s.findStopped(operation); stopped != nil {
+		known := &s.rows[stopped.number]
+		known.StopIndex, known.IsStopRepeated = receipt.Index, stopped.removalRequestCount > 1
+		s.publishRow(stopped.number)
 		stopped.removal.Close()
 	}
 }

@@ -124,6 +124,11 @@ func TestCheckAnswerDetectsWrongAnswers(t *testing.T) {
 	moved, renamed := getEndpoint(running), getEndpoint(running)
 	moved.Address, renamed.Instance = getAddress(stopped).String(), "x"+renamed.Instance[1:]
 	both := []schema.Endpoint{getEndpoint(running), getEndpoint(stopped)}
+	c.rows[stopped].IsStopRepeated = true
+	if _, err := c.checkAnswer(service, names.Answer{Record: &names.Record{Endpoints: both[:1], Complete: true}, Head: &schema.Head{Tree: schema.Tree{Size: 20}}}, 10, 0); err != nil {
+		t.Errorf("an answer before the receipt of a repeated removal has the error %v", err)
+	}
+	c.rows[stopped].IsStopRepeated = false
 	for name, test := range map[string]struct {
 		size          int64
 		endpoints     []schema.Endpoint

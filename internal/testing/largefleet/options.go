@@ -83,8 +83,8 @@ type Options struct {
 	ProfileDirectory string
 	// Output gets the result of each phase when it ends.
 	Output io.Writer `json:"-"`
-	// HasTimeline adds the use of the machine every few seconds.
-	HasTimeline bool
+	// TimelineInterval, unless 0, adds the use of the machines and the p99 for each such interval of a phase.
+	TimelineInterval time.Duration
 
 	layout *layout
 }
@@ -247,6 +247,8 @@ func (o *Options) complete(ctx context.Context) (err error) {
 		return fmt.Errorf("--resolvers is %d, --crl-hosts %d, --duration %v and --window %d, expected no negative value", o.ResolverCount, o.CRLHostCount, o.Duration, o.Window)
 	case o.AgentCount < 0 || o.AgentCount > maxAgentCount:
 		return fmt.Errorf("--agents is %d, expected 0 to %d", o.AgentCount, maxAgentCount)
+	case o.TimelineInterval != 0 && o.TimelineInterval < sampleInterval:
+		return fmt.Errorf("--timeline is %v, expected at least %v", o.TimelineInterval, sampleInterval)
 	case o.RelayThreadCount < 0:
 		return fmt.Errorf("--relay-threads is %d, expected no negative value", o.RelayThreadCount)
 	case o.HasDedicatedRelay && o.RelayCount < 2:

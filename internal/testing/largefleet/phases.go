@@ -65,7 +65,7 @@ func (c *coordinator) collectResults(ctx context.Context, result *report, start 
 	timelineCtx, stopTimeline := context.WithCancel(ctx)
 	defer timeline.Wait()
 	defer stopTimeline()
-	if c.HasTimeline {
+	if c.TimelineInterval > 0 {
 		timeline.Go(func() { c.writeTimeline(timelineCtx, start) })
 	}
 	var running []*link
@@ -95,6 +95,7 @@ func (c *coordinator) collectResults(ctx context.Context, result *report, start 
 
 // awaitPowerLoss saves the state of the run once every participant has disconnected. The plan then ends at that time.
 func (c *coordinator) awaitPowerLoss(ctx context.Context, current phase, start time.Time) error {
+	c.listener.Close() // A machine that returns must reach the next coordinator.
 	fmt.Fprintf(c.Output, "%s: cut the power of every other machine within %v\n", current.Name, current.Duration)
 	ctx, cancel := context.WithDeadline(ctx, start.Add(current.Duration))
 	defer cancel()

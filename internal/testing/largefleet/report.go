@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -115,6 +116,7 @@ func (r *report) writeText(w io.Writer) {
 		}
 		fmt.Fprintf(w, "%s: %s\n", r.phase.Name, strings.Join(r.parts, "; "))
 		r.writeMachines(w)
+		r.writeIntervals(w)
 	}
 	r.writeProblems(w)
 }
@@ -204,6 +206,19 @@ func (r *report) describeUsage() {
 	if len(r.AgentStarts) > 0 {
 		r.addPart("agents ready after %.1f s", r.agentStarts.Seconds)
 	}
+}
+
+// writeIntervals writes the p99 of the requests that were scheduled in each TimelineInterval.
+func (r *report) writeIntervals(w io.Writer) {
+	if r.TimelineInterval == 0 || r.phase.Duration == 0 {
+		return
+	}
+	var latencies []float64
+	for from := time.Duration(0); from < r.phase.Duration; from += r.TimelineInterval {
+		isOutside := func(o fleet.Outcome) bool { return o.Scheduled < from || o.Scheduled >= from+r.TimelineInterval }
+		latencies = append(latencies, fleet.SummarizeOutcomes("", slices.DeleteFunc(slices.Clone(r.Requests), isOutside)).P99)
+	}
+	fmt.Fprintf(w, "  p99 of each %v: %.0f\n", r.TimelineInterval, latencies)
 }
 
 // writeMachines writes the busiest machine of each role, if there are several.

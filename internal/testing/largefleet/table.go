@@ -16,6 +16,8 @@ type row struct {
 	StartIndex, StartedAt int64
 	// StopIndex is that of the entry that has removed the endpoint.
 	StopIndex int64
+	// IsStopRepeated is set if an earlier request for that has had no result, and so may have an earlier entry.
+	IsStopRepeated bool
 	// RevokedSerial is set when the revocation of a certificate is sent, and RevokedAt at its receipt.
 	RevokedSerial, RevokedAt int64
 }

@@ -20,9 +20,8 @@ import (
 
 const (
 	// clockTick is the unit of processor time in /proc.
-	clockTick        = 10 * time.Millisecond
-	sampleInterval   = time.Second
-	timelineInterval = 8 * time.Second
+	clockTick      = 10 * time.Millisecond
+	sampleInterval = time.Second
 )
 
 // A processUsage is what one process has used since the start of a phase.
@@ -129,17 +128,17 @@ func (m *machine) measureUsage(ctx context.Context, current *phase, start time.T
 	takeSample(false)
 	stopProfiles := m.startProfiles(current)
 	for {
-		if fleet.SleepUntil(ctx, time.Now().Add(sampleInterval)); ctx.Err() != nil {
+		if fleet.SleepUntil(ctx, start.Add(time.Since(start).Truncate(sampleInterval)+sampleInterval)); ctx.Err() != nil {
 			return takeSample(true), stopProfiles()
 		}
 		m.coordinator.send(&message{IsUpdate: true, Usage: takeSample(false)})
 	}
 }
 
-// writeTimeline writes the growth of the log and the cores of each role once in timelineInterval, until ctx ends.
+// writeTimeline writes the growth of the log and the cores of each role once in TimelineInterval, until ctx ends.
 func (c *coordinator) writeTimeline(ctx context.Context, start time.Time) {
 	previousSize, previousTimes := c.getLatestTree().Size, map[roleKind]time.Duration{}
-	for at := timelineInterval; ; at += timelineInterval {
+	for at := c.TimelineInterval; ; at += c.TimelineInterval {
 		if fleet.SleepUntil(ctx, start.Add(at+sampleInterval/2)); ctx.Err() != nil {
 			return
 		}
@@ -149,9 +148,9 @@ func (c *coordinator) writeTimeline(ctx context.Context, start time.Time) {
 		var cores []float64
 		for _, kind := range []roleKind{replicaRole, relayRole, shardRole} {
 			total := samples.summarize(kind).time
-			cores, previousTimes[kind] = append(cores, (total-previousTimes[kind]).Seconds()/timelineInterval.Seconds()), total
+			cores, previousTimes[kind] = append(cores, (total-previousTimes[kind]).Seconds()/c.TimelineInterval.Seconds()), total
 		}
-		fmt.Fprintf(c.Output, "  %.0f s: %.0f entries/s, cores %.0f, %d sockets\n", at.Seconds(), float64(size-previousSize)/timelineInterval.Seconds(), cores, samples.summarize(replicaRole).maxSocketCount)
+		fmt.Fprintf(c.Output, "  %.0f s: %.0f entries/s, cores %.0f, %d sockets\n", at.Seconds(), float64(size-previousSize)/c.TimelineInterval.Seconds(), cores, samples.summarize(replicaRole).maxSocketCount)
 		previousSize = size
 	}
 }
