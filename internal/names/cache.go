@@ -31,7 +31,7 @@ func (e *exchange) isLinkTooSlow(reply *update, latency time.Duration) bool {
 func (r *Resolver) planTransition(t transition) *transition {
 	base := t.base
 	t.request = SyncRequest{IsRelayTier: t.isForRelay, HeldID: base.selectionID}
-	t.request.Preimage = t.preimage
+	t.request.Preimage, t.request.HeldOffsets = t.preimage, base.partial.GetOffsets()
 	if base.head != nil {
 		t.request.Size, t.request.LogRoot, t.request.NameRoot = base.head.Size, base.head.Root, base.head.Seal.NameRoot
 	}

@@ -48,8 +48,20 @@ type SyncRequest struct {
 type SyncOptions struct {
 	// Preimage is set if the nonce commits to heartbeats.
 	Preimage *NoncePreimage
+	syncExtension
+}
+
+// A syncExtension holds what a resolver of state version 3 does not send.
+type syncExtension struct {
 	// Mirror is set if the resolver holds every name.
 	Mirror *MirrorRequest
+	// HeldOffsets belong to the held selection.
+	HeldOffsets delta.Offsets
+}
+
+func codeSyncExtension(c *wire.Codec, e *syncExtension) {
+	wire.Optional(c, &e.Mirror)
+	e.HeldOffsets.Wire(c)
 }
 
 // Wire implements the canonical encoding.
@@ -68,7 +80,7 @@ func (r *SyncRequest) Wire(c *wire.Codec) {
 	skipReplyFlags(c)
 	wire.Optional(c, &r.Preimage)
 	if !skipHedge(c) {
-		wire.Extension(c, &r.Mirror, wire.Optional[MirrorRequest])
+		wire.Extension(c, &r.syncExtension, codeSyncExtension)
 	}
 }
 

@@ -34,6 +34,8 @@ const (
 	// maxWaiters bounds the lookups that await a sync, and waiterTimeout their wait behind others.
 	maxWaiters    = 4096
 	waiterTimeout = 2*replyTimeout + time.Second
+	// A server may shift a sample of 32 by maxSampleOffset ranks, so half of it is in every answer that a liar can give.
+	maxSampleOffset = 8
 	// maxWatches leaves half of the selectors for lookups.
 	maxWatches = MaxSelectors / 2
 	// maxReservedWatches is the separate limit for reserved queries, so that a program's watches never displace its client's own.
@@ -138,7 +140,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 	if config.Heartbeats != nil {
 		config.Heartbeats.GetWallTime = config.Scheduler.WallTime
 	}
-	sample := delta.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize}
+	sample := delta.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, MaxOffset: maxSampleOffset}
 	initial := &view{partial: delta.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}}
 	if config.Mirror {
 		initial.mirror = &delta.Mirror{Sample: sample}

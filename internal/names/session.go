@@ -147,7 +147,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		oldSize:      request.Size,
 		oldNameRoot:  request.NameRoot,
 		oldRoot:      request.LogRoot,
-		base:         delta.Version{Trie: base, Selection: held},
+		base:         delta.Version{Trie: base, Selection: held, Offsets: request.HeldOffsets},
 		next:         delta.Version{Selection: next},
 	}, nil
 }

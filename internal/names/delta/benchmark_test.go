@@ -68,7 +68,7 @@ func (f *churningFleet) replaceInstances(count int) trie.Trie {
 }
 
 func (f *churningFleet) drawSelection() Selection {
-	popularity, selection := rand.NewZipf(f.random, 1.1, 1, fleetServiceCount-1), NewSelection(Sample{MaxLeaves: nametrie.SampleSize})
+	popularity, selection := rand.NewZipf(f.random, 1.1, 1, fleetServiceCount-1), NewSelection(Sample{MaxLeaves: nametrie.SampleSize, MaxOffset: 8})
 	for index := range 4 {
 		selection.sample.Path[index] = byte(f.random.Uint32())
 	}
@@ -96,7 +96,7 @@ func BenchmarkSync(b *testing.B) {
 				cohort, next := len(encodeTimes)%cohortCount, f.replaceInstances(changeRate/2/10)
 				members, start := partials[cohort*cohortSize:][:cohortSize], time.Now()
 				for index, partial := range members {
-					encoded[index], _ = encoder.Append(encoded[index][:0], &Version{bases[cohort], partial.selection}, &Version{next, partial.selection}, math.MaxInt)
+					encoded[index], _ = encoder.Append(encoded[index][:0], &Version{bases[cohort], partial.selection, partial.offsets}, &Version{Trie: next, Selection: partial.selection}, math.MaxInt)
 				}
 				encodeTimes, start, length = append(encodeTimes, time.Since(start)), time.Now(), 0
 				for index, partial := range members {

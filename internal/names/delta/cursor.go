@@ -88,34 +88,51 @@ func (s *Selection) needsEntry(c cursor, knownBits, depth int) bool {
 	return c.hasSelectors() && (depth > knownBits || depth >= wordBits || s.words == nil)
 }
 
+// noSample is the index of no selector.
+const noSample = -1
+
 // enter applies the selectors that contain the inner node h, and keeps those strictly inside it. A
 // selector that diverges from h stops here, since h proves that its prefix is empty.
-func (s *Selection) enter(c cursor, h *header) cursor {
-	if !c.hasSelectors() {
-		return c
+// The caller adds the window of the selector at sampledIndex, unless that is noSample.
+func (s *Selection) enter(c cursor, h *header) (entered cursor, sampledIndex int) {
+	if sampledIndex = noSample; !c.hasSelectors() {
+		return c, noSample
 	}
 	first, end := c.getRange()
 	c &^= selectorMask
 	if h.depth < wordBits && s.words != nil {
-		return c | makeRangeCursor(trimRange(s.words, first, end, binary.BigEndian.Uint64(h.key[:]), h.depth))
+		return c | makeRangeCursor(trimRange(s.words, first, end, binary.BigEndian.Uint64(h.key[:]), h.depth)), noSample
 	}
 	// In sorted order, the selectors strictly inside h are contiguous, and follow those that contain h.
-	windowCursor := c
 	for ; first < end; first++ {
 		if selector := &s.selectors[first]; h.overlapsPrefix(selector.Prefix) {
 			if selector.Prefix.Len() > h.depth {
 				break
 			}
-			if !selector.Sampled || c != inactive { // A cursor has one window.
-				return allLeaves
+			if !selector.Sampled || c != inactive || sampledIndex != noSample && s.sample.MaxOffset > 0 { // A cursor has one window.
+				return allLeaves, noSample
 			}
-			windowCursor = makeWindowCursor(s.sample.chooseWindow(h.leafCount), h.leafCount)
+			sampledIndex = first
 		}
 	}
 	for first < end && !h.overlapsPrefix(s.selectors[end-1].Prefix) {
 		end--
 	}
-	return windowCursor | makeRangeCursor(first, end)
+	return c | makeRangeCursor(first, end), sampledIndex
+}
+
+// addWindow completes the result of enter, at a node with leafCount leaves.
+func (s *Selection) addWindow(entered cursor, leafCount, offset int) cursor {
+	return entered | makeWindowCursor(s.sample.chooseWindow(leafCount, offset), leafCount)
+}
+
+// enterBase is enter and addWindow for a node of the base.
+func (p *selectionPair) enterBase(c cursor, h *header) cursor {
+	entered, sampledIndex := p.held.enter(c, h)
+	if sampledIndex == noSample {
+		return entered
+	}
+	return p.held.addWindow(entered, h.leafCount, p.heldOffsets.getOffset(sampledIndex))
 }
 
 // split returns the cursors of the children of the node of depth that c has entered. Only a window needs the numbers
@@ -168,13 +185,14 @@ func trimRange(words []uint64, first, end int, prefix uint64, depth int) (newFir
 
 // A selectionPair is the Selection that a Partial holds, and the one that a delta gives it.
 type selectionPair struct {
-	held, next *Selection
-	isShared   bool
+	held, next  *Selection
+	heldOffsets Offsets
+	isShared    bool
 }
 
-func makeSelectionPair(held, next *Selection) selectionPair {
+func makeSelectionPair(held, next *Selection, heldOffsets Offsets) selectionPair {
 	a, b := held.selectors, next.selectors
-	return selectionPair{held, next, len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))}
+	return selectionPair{held, next, heldOffsets, len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))}
 }
 
 // covers reports whether a base node with the cursor held has what next needs, provided that the hashes are equal.

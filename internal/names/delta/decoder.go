@@ -33,8 +33,9 @@ func (p *Partial) applyDelta(codec leafCodec, delta []byte, root schema.Hash, se
 	defer bufferPool.Put(buffer)
 	for maxRetainedLength := maxUncheckedLength; ; maxRetainedLength = math.MaxInt {
 		d := &decoder{
-			bitReader: bitReader{input: delta}, selectionPair: makeSelectionPair(&p.selection, &selection), Partial: p, codec: codec,
-			output: (*buffer)[:0], newBlocks: make([]block, 0, len(selection.selectors)), maxRetainedLength: maxRetainedLength,
+			bitReader: bitReader{input: delta}, selectionPair: makeSelectionPair(&p.selection, &selection, p.offsets), Partial: p, codec: codec,
+			newOffsets: reindexOffsets(p.offsets, &p.selection, &selection),
+			output:     (*buffer)[:0], newBlocks: make([]block, 0, len(selection.selectors)), maxRetainedLength: maxRetainedLength,
 		}
 		var base baseNode[storedNode]
 		if d.readBit() == 1 && p.top != nil && p.selection.sample == selection.sample {
@@ -52,7 +53,7 @@ func (p *Partial) applyDelta(codec leafCodec, delta []byte, root schema.Hash, se
 		case *d.output.getHash() != root:
 			return nil, fmt.Errorf("trie delta gives root %s, expected %s", d.output.getHash(), root)
 		case !d.isDiscarding():
-			return &Partial{bytes.Clone(d.output), d.newBlocks, selection}, nil
+			return &Partial{bytes.Clone(d.output), d.newBlocks, selection, Offsets(bytes.TrimRight(d.newOffsets, "\x00"))}, nil
 		}
 	}
 }
@@ -66,6 +67,8 @@ type decoder struct {
 	// output holds the new nodes above the blocks, and then those of the open block.
 	output    record
 	newBlocks []block
+	// newOffsets has the held offset of each selector, until the delta states another.
+	newOffsets []byte
 	// key is the prefix of the node that is being decoded.
 	key trie.Key
 	// reference is a copy of a value, or empty.
@@ -83,8 +86,7 @@ func (d *decoder) splitBase(base baseNode[storedNode]) (left, right baseNode[sto
 	left.node, right.node = d.getChildren(base.node)
 	c, depth, leafCount, leftCount := base.cursor, base.node.getDepth(), base.node.countLeaves(), 0
 	if c.hasSelectors() {
-		h := d.readHeader(base.node)
-		c = d.held.enter(c, &h)
+		c = d.enterBase(c, new(d.readHeader(base.node)))
 	}
 	if c.hasWindow() {
 		leftCount = countLeftLeaves(left.node, right.node, leafCount)
@@ -215,6 +217,22 @@ func (d *decoder) readPrefix(knownBits int) (depth int) {
 	return depth
 }
 
+// enterNode applies the selectors of c at h, and reads the offset of a window that starts there.
+func (d *decoder) enterNode(c cursor, h *header) cursor {
+	entered, sampledIndex := d.next.enter(c, h)
+	if sampledIndex == noSample {
+		return entered
+	}
+	offset, maxOffset := 0, int(d.next.sample.MaxOffset)
+	if d.next.sample.hasOffset(h.leafCount) {
+		if offset = d.readSignedGolomb(); offset < -maxOffset || offset > maxOffset {
+			d.fail(fmt.Errorf("window has the offset %d, expected at most %d in either direction", offset, maxOffset))
+		}
+	}
+	d.newOffsets[sampledIndex] = byte(offset)
+	return d.next.addWindow(entered, h.leafCount, offset)
+}
+
 // An innerNode is what decodeChanged has read of one.
 type innerNode struct {
 	knownBits, depth int16
@@ -233,7 +251,7 @@ func (d *decoder) decodeInner(c cursor, n innerNode, baseLeafCount int, base bas
 	}
 	depth, entered, statedLeftCount := int(n.depth), c, 0
 	if d.next.needsEntry(c, int(n.knownBits), depth) {
-		entered = d.next.enter(c, &header{d.key, depth, leafCount})
+		entered = d.enterNode(c, &header{d.key, depth, leafCount})
 	}
 	if entered.hasWindow() {
 		if statedLeftCount = leafCount/2 + d.readSignedGolomb(); statedLeftCount <= 0 || statedLeftCount >= leafCount {

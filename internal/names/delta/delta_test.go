@@ -42,6 +42,9 @@ func (c xorCodec) AppendUnpacked(output, input, reference []byte) (extended []by
 // The last sample's window wraps around.
 var testSamples = []Sample{{Path: trie.Key{0x5d}, MaxLeaves: 3}, {Path: trie.Key{0x11}, MaxLeaves: 1}, {Path: trie.Key{0xfe}, MaxLeaves: 8}}
 
+// offsetSamples are those that a delta may shift. The last can go around a small prefix more than once.
+var offsetSamples = []Sample{{Path: trie.Key{0x5d}, MaxLeaves: 3, MaxOffset: 1}, {Path: trie.Key{0xfe}, MaxLeaves: 8, MaxOffset: 2}, {MaxLeaves: 1, MaxOffset: 8}}
+
 // generateKey returns one of 2,048 keys of 32 services, which branch in every word.
 func generateKey(random *rand.Rand) (key trie.Key) {
 	for _, index := range []int{0, 5, 63, 64, 127, 128, 131, 140, 191, 192, 255} {
@@ -86,7 +89,14 @@ func (m *model) checkSelector(t *testing.T, source Source, sample Sample, select
 		t.Fatalf("selector %v has the subtree %v, expected %d leaves", selector, subtree, len(keys))
 	}
 	if selector.Sampled && len(keys) > int(sample.MaxLeaves) {
-		keys = slices.SortedFunc(slices.Values(slices.Repeat(keys, 2)[len(keys)*int(sample.Path[0])/256:][:max(1, 2*sample.MaxLeaves/3)]), compareKeys)
+		start := len(keys) * int(sample.Path[0]) / 256
+		if partial, isPartial := source.(*Partial); isPartial && slices.Contains(partial.selection.selectors, selector) {
+			offset := partial.offsets.getOffset(slices.Index(partial.selection.selectors, selector))
+			if start = (start + offset + len(keys)*maxSampleSize) % len(keys); max(offset, -offset) > int(sample.MaxOffset) {
+				t.Fatalf("selector %v has the offset %d, expected at most %d", selector, offset, sample.MaxOffset)
+			}
+		}
+		keys = slices.SortedFunc(slices.Values(slices.Repeat(keys, 2)[start:][:max(1, 2*sample.MaxLeaves/3)]), compareKeys)
 	}
 	var actual, expected []byte
 	for _, key := range keys {
@@ -138,7 +148,7 @@ func TestDeltaFollowsTrieAndSelection(t *testing.T) {
 					remove = append(remove, selector)
 				}
 			}
-			next := Version{m.Trie, base.Selection.Update(add, remove)}
+			next := Version{Trie: m.Trie, Selection: base.Selection.Update(add, remove)}
 			if random.IntN(10) == 0 {
 				base = Version{} // the server has lost the base
 			}
@@ -178,11 +188,16 @@ func newDeltaFixture(t testing.TB, sample Sample) deltaFixture {
 		for range 5 {
 			selection = selection.Update([]Selector{generateSelector(random)}, nil)
 		}
-		return Version{f.Trie, selection}
+		return Version{Trie: f.Trie, Selection: selection}
 	}
 	f.base = advance(NewSelection(sample), 500)
-	f.next = advance(f.base.Selection, 60)
 	f.partial = mustApply(t, NewPartial(sample), mustEncode(t, Version{}, f.base), f.base)
+	if sample.MaxOffset > 0 { // A self-contained proof has no offsets.
+		shifted := advance(f.base.Selection, 60)
+		f.partial, f.base = mustApply(t, f.partial, mustEncode(t, f.base, shifted), shifted), shifted
+		f.base.Offsets = f.partial.offsets
+	}
+	f.next = advance(f.base.Selection, 60)
 	return f
 }
 
@@ -201,7 +216,7 @@ func (f deltaFixture) checkSoundness(t *testing.T, encoded []byte) (isAccepted b
 // A flipped bit may be one that completes its group, and that nothing reads.
 func TestCorruptDeltaIsRejected(t *testing.T) {
 	t.Parallel()
-	for _, sample := range testSamples {
+	for _, sample := range slices.Concat(testSamples, offsetSamples) {
 		f := newDeltaFixture(t, sample)
 		encoded := mustEncode(t, f.base, f.next)
 		genuine := mustApply(t, f.partial, encoded, f.next)
@@ -220,12 +235,12 @@ func TestIncompleteDeltaIsRejected(t *testing.T) {
 	for _, sample := range testSamples {
 		f, rejectedCount := newDeltaFixture(t, sample), 0
 		for _, selector := range f.next.Selection.Selectors() {
-			if !f.checkSoundness(t, mustEncode(t, f.base, Version{f.Trie, f.next.Selection.Update(nil, []Selector{selector})})) {
+			if !f.checkSoundness(t, mustEncode(t, f.base, Version{Trie: f.Trie, Selection: f.next.Selection.Update(nil, []Selector{selector})})) {
 				rejectedCount++
 			}
 		}
 		otherPath := NewSelection(Sample{Path: trie.Key{0x90}, MaxLeaves: sample.MaxLeaves}).Update(f.next.Selection.Selectors(), nil)
-		if rejectedCount == 0 || f.checkSoundness(t, mustEncode(t, Version{}, Version{f.Trie, otherPath})) {
+		if rejectedCount == 0 || f.checkSoundness(t, mustEncode(t, Version{}, Version{Trie: f.Trie, Selection: otherPath})) {
 			t.Fatalf("%d deltas without a selector are rejected, expected some, and that for another sample", rejectedCount)
 		}
 	}
@@ -240,7 +255,7 @@ func TestAppendLimitsLength(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	var fixtures []deltaFixture
-	for _, sample := range testSamples {
+	for _, sample := range slices.Concat(testSamples, offsetSamples) {
 		fixture := newDeltaFixture(f, sample)
 		f.Add(mustEncode(f, fixture.base, fixture.next))
 		f.Add(mustEncode(f, Version{}, fixture.next))
@@ -261,7 +276,7 @@ func makeLargeService(t *testing.T, leafCount int, makeValue func(trie.Key) []by
 		_, _ = random.Read(key[prefixLength:])
 		editor.Set(key, makeValue(key))
 	}
-	version := Version{editor.Commit(), NewSelection(Sample{}).Update([]Selector{{Prefix: trie.NewPrefix(trie.Key{}, nametrie.ServiceBits)}}, nil)}
+	version := Version{Trie: editor.Commit(), Selection: NewSelection(Sample{}).Update([]Selector{{Prefix: trie.NewPrefix(trie.Key{}, nametrie.ServiceBits)}}, nil)}
 	return version, mustEncode(t, Version{}, version)
 }
 
@@ -338,8 +353,8 @@ func TestDeltaInsertsANodeAboveOneThatProvesAnAbsence(t *testing.T) {
 		return m.Trie
 	}
 	// The root has the prefix 1, and two pruned children. The absent service has the bit of the right one.
-	base := Version{addServices(0b1000_0000, 0b1100_0000, 0b1110_0000), NewSelection(Sample{}).Update([]Selector{selectService(0b0100_0000)}, nil)}
-	next := Version{addServices(0b0000_0000), base.Selection.Update([]Selector{selectService(0b1100_0000)}, nil)}
+	base := Version{Trie: addServices(0b1000_0000, 0b1100_0000, 0b1110_0000), Selection: NewSelection(Sample{}).Update([]Selector{selectService(0b0100_0000)}, nil)}
+	next := Version{Trie: addServices(0b0000_0000), Selection: base.Selection.Update([]Selector{selectService(0b1100_0000)}, nil)}
 	partial := mustApply(t, NewPartial(Sample{}), mustEncode(t, Version{}, base), base)
 	partial = mustApply(t, partial, mustEncode(t, base, next), next)
 	for _, selector := range next.Selection.Selectors() {
@@ -369,7 +384,7 @@ func TestDeltaFollowsServicesThatBranchAtAdjacentBits(t *testing.T) {
 			}
 			m.Trie = editor.Commit()
 			added := Selector{trie.NewPrefix(generateDenseKey(), nametrie.ServiceBits+8*random.IntN(2)), random.IntN(2) == 0}
-			next := Version{m.Trie, base.Selection.Update([]Selector{added}, base.Selection.Selectors()[:min(len(base.Selection.Selectors()), random.IntN(2))])}
+			next := Version{Trie: m.Trie, Selection: base.Selection.Update([]Selector{added}, base.Selection.Selectors()[:min(len(base.Selection.Selectors()), random.IntN(2))])}
 			partial, base = mustApply(t, partial, mustEncode(t, base, next), next), next
 			if direct := mustApply(t, NewPartial(sample), mustEncode(t, Version{}, next), next); !reflect.DeepEqual(partial, direct) || !m.checkSelector(t, partial, sample, added) {
 				t.Fatalf("seed %d: the Partial differs from that of a self-contained proof, or does not prove %v", seed, added)

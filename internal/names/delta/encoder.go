@@ -21,6 +21,7 @@ import (
 //	value          of a leaf, packed against a reference
 //	prefix         unless hasBasePrefix: the number of unknown bits, and those bits
 //	leaf count     less that of the base node, unless all leaves are selected
+//	offset         of the window of a sampled selector that ends here, if the Sample has any
 //	left count     less half of the leaf count, under a window
 //
 // The reference is the first leaf of the last subtree of the service that was coded whole, or of a held base node that is closer.
@@ -43,6 +44,8 @@ var nameCodec leafCodec = nametrie.LeafCodec{}
 type Version struct {
 	Trie      trie.Trie
 	Selection Selection
+	// Offsets are those of the peer's Partial, if it holds the Version.
+	Offsets Offsets
 }
 
 // Append appends the delta that moves a Partial of base to a Partial of next. With an empty base it is a self-contained
@@ -55,7 +58,7 @@ func (x *Encoder) appendDelta(output []byte, codec leafCodec, base, next *Versio
 	if next.Trie.Len() == 0 {
 		return append(output, 0), nil
 	}
-	e := &encoder{bitWriter: bitWriter{output: output}, selectionPair: makeSelectionPair(&base.Selection, &next.Selection), index: x, codec: codec, maxLength: maxLength}
+	e := &encoder{bitWriter: bitWriter{output: output}, selectionPair: makeSelectionPair(&base.Selection, &next.Selection, base.Offsets), index: x, codec: codec, maxLength: maxLength}
 	var root baseNode[trie.Node]
 	if base.Trie.Len() > 0 && base.Selection.sample == next.Selection.sample {
 		root = baseNode[trie.Node]{base.Trie.RootNode(), base.Selection.getRootCursor()}
@@ -88,13 +91,9 @@ func (e *encoder) isTooLarge() bool { return len(e.output) > e.maxLength || e.no
 
 func (*encoder) readHeader(n trie.Node) header { return header{n.Key(), n.Depth(), n.LeafCount()} }
 
-// splitNode returns the cursors of the children of the inner node n under selection, and the number of leaves on the left
-// if it has a window. KnownBits is -1 if the parent of n is unknown.
-func (e *encoder) splitNode(selection *Selection, n trie.Node, c cursor, knownBits int) (left, right cursor, leftCount int) {
-	if selection.needsEntry(c, knownBits, n.Depth()) {
-		h := e.readHeader(n)
-		c = selection.enter(c, &h)
-	}
+// splitNode returns the cursors of the children of the inner node n, which c has entered under selection, and the number of
+// leaves on the left if it has a window.
+func splitNode(selection *Selection, n trie.Node, c cursor) (left, right cursor, leftCount int) {
 	if c.hasWindow() {
 		leftCount = n.Child(0).LeafCount()
 	}
@@ -103,9 +102,43 @@ func (e *encoder) splitNode(selection *Selection, n trie.Node, c cursor, knownBi
 }
 
 func (e *encoder) splitBase(base baseNode[trie.Node]) (left, right baseNode[trie.Node]) {
+	if base.cursor.hasSelectors() {
+		base.cursor = e.enterBase(base.cursor, new(e.readHeader(base.node)))
+	}
 	left.node, right.node = base.node.Child(0), base.node.Child(1)
-	left.cursor, right.cursor, _ = e.splitNode(e.held, base.node, base.cursor, -1)
+	left.cursor, right.cursor, _ = splitNode(e.held, base.node, base.cursor)
 	return left, right
+}
+
+// enterNode applies the selectors of c at n, and states the offset of a window that starts there.
+func (e *encoder) enterNode(n trie.Node, c cursor, base baseNode[trie.Node], hasBasePrefix bool) cursor {
+	entered, sampledIndex := e.next.enter(c, new(e.readHeader(n)))
+	if sampledIndex == noSample {
+		return entered
+	}
+	offset := 0
+	if e.next.sample.hasOffset(n.LeafCount()) {
+		if hasBasePrefix {
+			if held := e.enterBase(base.cursor, new(e.readHeader(base.node))); held.hasWindow() {
+				offset = e.next.sample.findOffset(n.LeafCount(), followRank(base.node, n, int(held.getWindow().start)))
+			}
+		}
+		e.writeSignedGolomb(offset)
+	}
+	return e.next.addWindow(entered, n.LeafCount(), offset)
+}
+
+// followRank returns the rank in next of the leaf that has rank in base, or a near one. It reads only nodes that the two do not share.
+func followRank(base, next trie.Node, rank int) int {
+	skippedCount := 0
+	for !base.IsSame(next) && !base.IsLeaf() && base.Depth() == next.Depth() {
+		side := 0
+		if leftCount := base.Child(0).LeafCount(); rank >= leftCount {
+			side, rank, skippedCount = 1, rank-leftCount, skippedCount+next.Child(0).LeafCount()
+		}
+		base, next = base.Child(side), next.Child(side)
+	}
+	return skippedCount + rank
 }
 
 // encodeNode appends n, of whose key the decoder knows knownBits. It reads no node that the two versions share.
@@ -166,7 +199,11 @@ func (e *encoder) encodeChanged(n trie.Node, c cursor, knownBits int, base baseN
 	if c != allLeaves {
 		e.writeSignedGolomb(n.LeafCount() - baseLeafCount)
 	}
-	left, right, leftCount := e.splitNode(e.next, n, c, knownBits)
+	entered := c
+	if e.next.needsEntry(c, knownBits, depth) {
+		entered = e.enterNode(n, c, base, hasBasePrefix)
+	}
+	left, right, leftCount := splitNode(e.next, n, entered)
 	if leftCount > 0 {
 		e.writeSignedGolomb(leftCount - n.LeafCount()/2)
 	}

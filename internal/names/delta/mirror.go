@@ -51,7 +51,7 @@ func (m *Mirror) FindSubtree(prefix trie.Prefix) (subtree Subtree, isProven bool
 func (m *Mirror) VisitValues(selector Selector, visit func(value []byte)) (isProven bool) {
 	leaves := m.Trie.Subtree(selector.Prefix)
 	var value []byte
-	visitWindow(leaves.RootNode(), m.Sample.getWindow(selector, leaves.Len()), func(leaf trie.Node) {
+	visitWindow(leaves.RootNode(), m.Sample.getWindow(selector, leaves.Len(), 0), func(leaf trie.Node) {
 		value = leaf.AppendValue(value[:0])
 		visit(value)
 	})

@@ -2,6 +2,7 @@ package delta
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -120,6 +121,7 @@ type Partial struct {
 	top       record
 	blocks    []block
 	selection Selection
+	offsets   Offsets
 }
 
 // NewPartial returns the Partial of the empty trie under the empty Selection with sample.
@@ -127,6 +129,9 @@ func NewPartial(sample Sample) *Partial { return &Partial{selection: NewSelectio
 
 // Selection returns the Selection that p covers.
 func (p *Partial) Selection() Selection { return p.selection }
+
+// GetOffsets returns what an Encoder needs to know of p beside its root and its Selection.
+func (p *Partial) GetOffsets() Offsets { return p.offsets }
 
 func (p *Partial) resolveNode(r record, blockIndex int) storedNode {
 	if r != nil && r[0] == kindBlock {
@@ -224,12 +229,16 @@ func (p *Partial) VisitValues(selector Selector, visit func(value []byte)) (isPr
 	if n.record == nil || n.record[0] == kindPruned {
 		return n.record == nil
 	}
-	return p.visitWindow(n, p.selection.sample.getWindow(selector, n.countLeaves()), visit)
+	offset := 0
+	if index, isHeld := slices.BinarySearchFunc(p.selection.selectors, selector, compareSelectors); isHeld {
+		offset = p.offsets.getOffset(index)
+	}
+	return p.visitWindow(n, p.selection.sample.getWindow(selector, n.countLeaves(), offset), visit)
 }
 
-func (s *Sample) getWindow(selector Selector, leafCount int) window {
+func (s *Sample) getWindow(selector Selector, leafCount, offset int) window {
 	if selector.Sampled {
-		return s.chooseWindow(leafCount)
+		return s.chooseWindow(leafCount, offset)
 	}
 	return window{0, int32(leafCount)}
 }

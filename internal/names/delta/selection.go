@@ -39,7 +39,7 @@ func compareSelectors(a, b Selector) int {
 	}
 }
 
-// byRankFlag is set in the encoding of MaxLeaves.
+// The encoding of a Sample has MaxLeaves in its lowest bits, then MaxOffset, and byRankFlag.
 const byRankFlag = 1 << 15
 
 const maxSampleSize = 1<<windowLengthBits - 1
@@ -47,30 +47,76 @@ const maxSampleSize = 1<<windowLengthBits - 1
 // A Sample chooses from a prefix that has more than MaxLeaves leaves. It takes two thirds of MaxLeaves consecutive ones,
 // from the rank that Path gives as a fraction of their number. Every leaf is then equally likely, whoever has chosen
 // the keys, and the committed leaf counts prove that they are the right ones.
+//
+// That rank moves with every change in the prefix. So a delta may shift the window by up to MaxOffset ranks, and
+// a correct server uses that to keep the leaves which the resolver holds. See journal/stable-samples.md.
 type Sample struct {
 	Path trie.Key
-	// MaxLeaves is at most maxSampleSize.
-	MaxLeaves uint16
+	// Both are at most maxSampleSize.
+	MaxLeaves, MaxOffset uint16
 }
 
 // Wire implements the canonical encoding.
 func (s *Sample) Wire(c *wire.Codec) {
 	c.Fixed(s.Path[:])
-	encoded := s.MaxLeaves | byRankFlag
-	if wire.Uint16(c, &encoded); encoded^byRankFlag > maxSampleSize {
-		c.Fail(fmt.Errorf("sample is not by rank, or has over %d leaves", maxSampleSize))
+	encoded := s.MaxLeaves | s.MaxOffset<<windowLengthBits | byRankFlag
+	if wire.Uint16(c, &encoded); (encoded^byRankFlag)>>windowLengthBits > maxSampleSize || s.MaxLeaves > maxSampleSize {
+		c.Fail(fmt.Errorf("sample is not by rank, or has over %d leaves or ranks of offset", maxSampleSize))
 	} else if c.Decoding() {
-		s.MaxLeaves = encoded &^ byRankFlag
+		s.MaxLeaves, s.MaxOffset = encoded&maxSampleSize, encoded>>windowLengthBits&maxSampleSize
 	}
 }
 
+// takesAll reports whether the sample of leafCount leaves has all of them.
+func (s *Sample) takesAll(leafCount int) bool { return leafCount <= max(1, int(s.MaxLeaves)) }
+
+// hasOffset reports whether a delta states the offset of the sample of leafCount leaves.
+func (s *Sample) hasOffset(leafCount int) bool { return s.MaxOffset > 0 && !s.takesAll(leafCount) }
+
 // chooseWindow returns the sample of leafCount leaves.
-func (s *Sample) chooseWindow(leafCount int) window {
-	if leafCount <= max(1, int(s.MaxLeaves)) {
+func (s *Sample) chooseWindow(leafCount, offset int) window {
+	if s.takesAll(leafCount) {
 		return window{0, int32(leafCount)}
 	}
-	start := uint64(binary.BigEndian.Uint32(s.Path[:])) * uint64(leafCount) >> 32
+	start := int(uint64(binary.BigEndian.Uint32(s.Path[:]))*uint64(leafCount)>>32) + offset
+	if start < 0 || start >= leafCount {
+		start = (start%leafCount + leafCount) % leafCount
+	}
 	return window{int32(start), max(1, 2*int32(s.MaxLeaves)/3)}
+}
+
+// findOffset returns the offset whose window of leafCount leaves starts nearest to rank.
+func (s *Sample) findOffset(leafCount, rank int) int {
+	offset := (rank-int(s.chooseWindow(leafCount, 0).start)+leafCount+leafCount/2)%leafCount - leafCount/2
+	return max(-int(s.MaxOffset), min(offset, int(s.MaxOffset)))
+}
+
+// Offsets has a signed byte for each selector of a Selection: the offset of its window. Those that it lacks are 0.
+type Offsets string
+
+// Wire implements the canonical encoding.
+func (o *Offsets) Wire(c *wire.Codec) { c.String((*string)(o), MaxSelectors) }
+
+func (o Offsets) getOffset(selectorIndex int) int {
+	if selectorIndex >= len(o) {
+		return 0
+	}
+	return int(int8(o[selectorIndex]))
+}
+
+// reindexOffsets takes the offsets of the selectors of held, and returns a byte for each of next.
+func reindexOffsets(offsets Offsets, held, next *Selection) []byte {
+	result, heldIndex := make([]byte, len(next.selectors)), 0
+	for index, selector := range next.selectors {
+		for heldIndex < len(offsets) && held.selectors[heldIndex] != selector && compareSelectors(held.selectors[heldIndex], selector) < 0 {
+			heldIndex++
+		}
+		if heldIndex < len(offsets) && held.selectors[heldIndex] == selector {
+			result[index] = offsets[heldIndex]
+			heldIndex++
+		}
+	}
+	return result
 }
 
 // A window is length consecutive leaves of a node from the rank start, continuing at the first leaf

@@ -1,0 +1,1 @@
+# Samples that stay while other endpoints change
