@@ -37,12 +37,11 @@ func (s *Server) buildReplies(w *replyWorker, batch []*pendingSync, membership *
 		case err != nil:
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
 		default:
-			const headAndProofLength = 3 << 10
 			reply.Freshness, reply.Relayed, reply.Delta, reply.RefreshInterval = pending.freshness, pending.relayed, w.delta, pending.interval
-			pending.payload = wire.Append(make([]byte, 0, headAndProofLength+len(w.delta)), &reply)
+			pending.payload = wire.Marshal(&reply)
 		}
 	}
-	if w.encoder.Reset(); cap(w.delta) > 1<<20 { // Few replies need so much.
+	if cap(w.delta) > 1<<20 { // Few replies need so much.
 		w.delta = nil
 	}
 }

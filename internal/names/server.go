@@ -240,7 +240,10 @@ func (s *Server) startWorkers() {
 				s.finishBuild(pending)
 				s.finishSync(pending)
 			}
-			s.startWorkers()
+			// The next batch of a round has the same versions. An idle worker must retain none.
+			if s.startWorkers(); slices.Contains(s.idleWorkers, worker) {
+				worker.encoder.Reset()
+			}
 		})
 	}
 }
