@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// relayRoundInterval is the least time between two upstream syncs of a relay. It bounds what a
-	// relay costs the replicas at any number of resolvers.
-	relayRoundInterval = 100 * time.Millisecond
 	// A relay fetches 40 consistency proofs a second, with a burst of 80. Any resolver can ask for them,
 	// and they share a replica's query limit with the checks of keys.
 	fetchCost, fetchBurst = 25 * time.Millisecond, 2 * time.Second
@@ -29,7 +26,7 @@ type Upstream interface {
 
 // A Relay serves syncs from a verified mirror of the trie. The nonces of its waiting resolvers form
 // a tree whose root is the nonce of the mirror's next sync, so one attested round upstream covers
-// them all. Resolvers verify its replies as they do a replica's. See journal/relay-tier.md.
+// them all. At most one starts in each cohortInterval, which bounds what a relay costs the replicas. Resolvers verify its replies as they do a replica's. See journal/relay-tier.md.
 //
 // Its methods, except for Status, and those of its sessions run on the loop.
 type Relay struct {
@@ -81,15 +78,21 @@ func (r *Relay) scheduleSync(pending *pendingSync) {
 	switch {
 	case pending.nonce != nil && r.mirror.view.Load().isFilling():
 		r.server.refuseSync(pending, errFilling)
+	case pending.isRefresh && !pending.isNewSession:
+		r.server.awaitCohort(pending, r.awaitRound)
 	case pending.nonce != nil:
-		r.waiting = append(r.waiting, pending)
-		r.scheduleRound()
+		r.awaitRound(pending)
 	case pending.canStayAtBase(): // the delta then holds only the added names
 		r.server.queueReplyAtBase(pending)
 	default:
 		r.queueReply(pending)
 	}
 	r.server.startWorkers()
+}
+
+func (r *Relay) awaitRound(pending *pendingSync) {
+	r.waiting = append(r.waiting, pending)
+	r.scheduleRound()
 }
 
 // scheduleRound advances the mirror's next sync if a resolver waits for it.
@@ -106,7 +109,7 @@ func (r *Relay) startRound(ownNonce schema.Hash) (*schema.Hash, *NoncePreimage) 
 	r.server.stats.Rounds++
 	selected, deferred := r.server.selectForRound(r.waiting, maxHeartbeatsPerSync)
 	r.open, r.waiting = newRound(selected, ownNonce), deferred
-	r.nextStartAt = r.server.config.Scheduler.Now() + relayRoundInterval
+	r.nextStartAt = r.server.config.Scheduler.Now().Truncate(cohortInterval) + cohortInterval + time.Millisecond // after that cohort has joined
 	return new(schema.Hash(r.open.nonces.getRoot())), r.open.getRelayPreimage()
 }
 

@@ -170,7 +170,8 @@ func (s *Server) awaitRound(pending *pendingSync) {
 	}
 }
 
-func (s *Server) awaitCohortRound(pending *pendingSync) {
+// awaitCohort passes pending to join at the next multiple of cohortInterval, together with the others that have arrived by then.
+func (s *Server) awaitCohort(pending *pendingSync, join func(*pendingSync)) {
 	now := s.config.Scheduler.Now()
 	startAt := now.Truncate(cohortInterval) + cohortInterval
 	pending.phaseShift = startAt - now - cohortLead
@@ -181,7 +182,7 @@ func (s *Server) awaitCohortRound(pending *pendingSync) {
 	s.config.Scheduler.After(startAt-now, func() {
 		for _, pending := range s.rounds.cohorts[startAt] {
 			pending.deadline = s.config.Scheduler.Now() + s.getQuorumTimeout()
-			s.awaitRound(pending)
+			join(pending)
 		}
 		delete(s.rounds.cohorts, startAt)
 	})

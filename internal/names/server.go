@@ -175,7 +175,7 @@ func (s *Server) scheduleAtReplica(pending *pendingSync) {
 		s.queueMiss(pending)
 		s.startWorkers()
 	case pending.isRefresh && !pending.isNewSession:
-		s.awaitCohortRound(pending)
+		s.awaitCohort(pending, s.awaitRound)
 	default:
 		pending.phaseShift = -s.config.Scheduler.Now()%cohortInterval - cohortLead
 		s.awaitRound(pending)
