@@ -67,8 +67,8 @@ func (f *churningFleet) replaceInstances(count int) trie.Trie {
 	return f.editor.Commit()
 }
 
-func (f *churningFleet) drawSelection() Selection {
-	popularity, selection := rand.NewZipf(f.random, 1.1, 1, fleetServiceCount-1), NewSelection(Sample{MaxLeaves: nametrie.SampleSize, MaxOffset: 8})
+func (f *churningFleet) drawSelection(maxOffset uint16) Selection {
+	popularity, selection := rand.NewZipf(f.random, 1.1, 1, fleetServiceCount-1), NewSelection(Sample{MaxLeaves: nametrie.SampleSize, MaxOffset: maxOffset})
 	for index := range 4 {
 		selection.sample.Path[index] = byte(f.random.Uint32())
 	}
@@ -78,16 +78,18 @@ func (f *churningFleet) drawSelection() Selection {
 	return selection
 }
 
-// BenchmarkSync times the deltas of 1,000 resolvers of 100 services, in 8 cohorts, at several rates of starts and stops a second.
+// BenchmarkSync times the deltas of 2,750 resolvers of 100 services, in the 11 cohorts of a busy relay, at several rates of starts and stops
+// a second, and without and with offsets.
 // One iteration is one cohort. The figures are those of the median cohort.
 func BenchmarkSync(b *testing.B) {
-	const cohortCount, cohortSize = 8, 125
+	const cohortCount, cohortSize = 11, 250
 	f := newChurningFleet()
-	for _, changeRate := range []int{2000, 22_000} {
-		b.Run(fmt.Sprint(changeRate), func(b *testing.B) {
+	for _, load := range [][2]int{{2000, 0}, {2000, 8}, {22_000, 8}} {
+		changeRate, maxOffset := load[0], uint16(load[1])
+		b.Run(fmt.Sprintf("rate=%d/offset=%d", changeRate, maxOffset), func(b *testing.B) {
 			partials, bases := make([]*Partial, cohortCount*cohortSize), make([]trie.Trie, cohortCount)
 			for index := range partials {
-				partials[index] = &Partial{selection: f.drawSelection()}
+				partials[index] = &Partial{selection: f.drawSelection(maxOffset)}
 			}
 			var encoder Encoder
 			var encodeTimes, decodeTimes []time.Duration
