@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -14,38 +17,58 @@ import (
 )
 
 const (
-	// datagramBatchSize datagrams take the loop about 0.1 ms. One batch is on the loop at a time.
+	// datagramBatchSize bounds the datagrams of one system call.
 	datagramBatchSize = 256
-	// datagramBufferLength absorbs the waits for the loop. The kernel caps it at net.core.rmem_max.
+	// maxColumnsPerCall datagrams take the loop about 1 ms. One call is on the loop at a time, and maxQueuedColumns wait.
+	maxColumnsPerCall, maxQueuedColumns = 2048, 16384
+	// datagramBufferLength absorbs the reader's waits for a processor. The kernel caps it at net.core.rmem_max.
 	datagramBufferLength = 8 << 20
 	// datagramAccount is the share of the loop of all datagrams, whose source addresses prove nothing.
 	datagramAccount = "datagrams"
 )
 
-// serveDatagrams answers heartbeats and load probes on the UDP port of address until the replica stops. Without that port, the hosts
-// whose relays fail connect over TCP.
-func (p *process) serveDatagrams(address net.Addr) {
+// A datagramService answers heartbeats and load probes. It does so already while the node loads its state, since the hosts
+// dial a member that does not answer.
+type datagramService struct {
+	*process
+	isNodeOpen atomic.Bool
+	// close releases the port.
+	close func()
+}
+
+// serveDatagrams listens on the UDP port of address. Without that port, the hosts whose relays fail connect over TCP.
+func (p *process) serveDatagrams(address net.Addr) *datagramService {
+	s := &datagramService{process: p, close: func() {}}
 	tcpAddress, _ := address.(*net.TCPAddr)
 	socket, err := listenForDatagrams(net.UDPAddrFromAddrPort(tcpAddress.AddrPort()))
 	if err != nil {
 		p.logger.Warn("cannot receive heartbeats over UDP", "error", err)
-		return
+		return s
 	}
-	p.background.Go(func() {
-		<-p.ctx.Done()
-		_ = socket.Close()
-	})
-	p.background.Go(func() { answerDatagrams(socket, p.recordRows, p.node.GetLoad) })
+	s.close = func() { _ = socket.Close() }
+	context.AfterFunc(p.ctx, s.close)
+	p.background.Go(func() { answerDatagrams(socket, s.recordRows, s.getLoad) })
+	return s
+}
+
+func (s *datagramService) getLoad() protocol.Load {
+	if !s.isNodeOpen.Load() {
+		return protocol.LoadUnavailable
+	}
+	return s.node.GetLoad()
 }
 
 // recordRows returns nil if the replica stops.
-func (p *process) recordRows(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
+func (s *datagramService) recordRows(rows []protocol.HeartbeatRow) []protocol.HeartbeatAck {
+	if !s.isNodeOpen.Load() {
+		return make([]protocol.HeartbeatAck, len(rows))
+	}
 	result := make(chan []protocol.HeartbeatAck, 1)
-	p.loop.PostForClient(fairshare.PriorityRefresh, datagramAccount, func() { result <- p.node.RecordHeartbeatRows(rows) })
+	s.loop.PostForClient(fairshare.PriorityRefresh, datagramAccount, func() { result <- s.node.RecordHeartbeatRows(rows) })
 	select {
 	case acks := <-result:
 		return acks
-	case <-p.ctx.Done():
+	case <-s.ctx.Done():
 		return nil
 	}
 }
@@ -64,37 +87,62 @@ func listenForDatagrams(address *net.UDPAddr) (net.PacketConn, error) {
 	return socket, nil
 }
 
-// answerDatagrams returns once socket is closed.
+// answerDatagrams returns once socket is closed. It reads on while recordRows waits for the loop, since the kernel's default
+// buffer holds 10 ms of a large fleet's datagrams.
 func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.HeartbeatRow) []protocol.HeartbeatAck, getLoad func() protocol.Load) {
 	batches, received := ipv4.NewPacketConn(socket), make([]ipv4.Message, datagramBatchSize) // Its batch calls serve both families.
 	for index := range received {
 		received[index] = ipv4.Message{Buffers: [][]byte{make([]byte, heartbeat.MaxDatagramLength)}, OOB: ipv6.NewControlMessage(ipv6.FlagDst)}
 	}
+	queue := make(chan queuedColumn, maxQueuedColumns)
+	var answering sync.WaitGroup
+	answering.Go(func() { answerColumns(batches, queue, recordRows) })
+	defer answering.Wait()
+	defer close(queue)
 	for {
 		count, err := batches.ReadBatch(received, 0)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		var columns []*heartbeat.Column
-		var answers, columnAnswers []ipv4.Message
+		var answers []ipv4.Message
 		for _, message := range received[:max(count, 0)] {
-			payload, answer := message.Buffers[0][:message.N], ipv4.Message{Addr: message.Addr, OOB: message.OOB[:message.NN]}
+			payload, answer := message.Buffers[0][:message.N], ipv4.Message{Addr: message.Addr, OOB: slices.Clone(message.OOB[:message.NN])}
 			if column := heartbeat.ParseDatagram(payload); column != nil {
-				columns, columnAnswers = append(columns, column), append(columnAnswers, answer)
+				queue <- queuedColumn{column, answer}
 			} else if load := protocol.AnswerLoadProbe(payload, getLoad()); load != nil {
 				answer.Buffers = [][]byte{load}
 				answers = append(answers, answer)
 			}
 		}
-		if len(columns) > 0 {
-			for index, payload := range heartbeat.AnswerDatagrams(columns, recordRows) {
-				columnAnswers[index].Buffers = [][]byte{payload}
-				answers = append(answers, columnAnswers[index])
-			}
+		writeDatagrams(batches, answers)
+	}
+}
+
+// A queuedColumn has the address of its answer.
+type queuedColumn struct {
+	column *heartbeat.Column
+	answer ipv4.Message
+}
+
+// answerColumns returns once queue is closed.
+func answerColumns(socket *ipv4.PacketConn, queue <-chan queuedColumn, recordRows func([]protocol.HeartbeatRow) []protocol.HeartbeatAck) {
+	for first := range queue {
+		columns, answers := []*heartbeat.Column{first.column}, []ipv4.Message{first.answer}
+		for range min(len(queue), maxColumnsPerCall-1) {
+			next := <-queue
+			columns, answers = append(columns, next.column), append(answers, next.answer)
 		}
-		for len(answers) > 0 {
-			sentCount, _ := batches.WriteBatch(answers, 0)
-			answers = answers[max(sentCount, 1):] // An answer that fails is lost, as on the network.
+		payloads := heartbeat.AnswerDatagrams(columns, recordRows)
+		for index := range payloads {
+			answers[index].Buffers = payloads[index : index+1]
 		}
+		writeDatagrams(socket, answers[:len(payloads)])
+	}
+}
+
+func writeDatagrams(socket *ipv4.PacketConn, messages []ipv4.Message) {
+	for len(messages) > 0 {
+		sentCount, _ := socket.WriteBatch(messages[:min(len(messages), datagramBatchSize)], 0)
+		messages = messages[max(sentCount, 1):] // A datagram that fails is lost, as on the network.
 	}
 }

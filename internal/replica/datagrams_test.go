@@ -45,3 +45,24 @@ func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
 		}
 	}
 }
+
+func TestSocketIsReadWhileRowsWaitForTheLoop(t *testing.T) {
+	socket := testutil.Must(listenForDatagrams(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { _ = socket.Close() })
+	waiting := make(chan struct{})
+	go answerDatagrams(socket, func([]protocol.HeartbeatRow) []protocol.HeartbeatAck {
+		close(waiting)
+		<-t.Context().Done()
+		return nil
+	}, func() protocol.Load { return protocol.LoadHeavy })
+	conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", socket.LocalAddr().String()))
+	t.Cleanup(func() { _ = conn.Close() })
+	testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	testutil.Must(conn.Write(wire.Marshal(&heartbeat.Column{Rows: []protocol.HeartbeatRow{{1}}})))
+	<-waiting
+	testutil.Must(conn.Write(protocol.EncodeLoadProbe(9)))
+	answer := make([]byte, heartbeat.MaxDatagramLength)
+	if load, isValid := protocol.ParseLoadAnswer(answer[:testutil.Must(conn.Read(answer))], 9); !isValid || load != protocol.LoadHeavy {
+		t.Errorf("the load is %d with validity %t, expected %d", load, isValid, protocol.LoadHeavy)
+	}
+}

@@ -113,6 +113,8 @@ func runProcess(
 	p := &process{logger: logger, loop: sched.NewLoop(), readerGate: make(gate, 1)}
 	p.ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
+	datagrams := p.serveDatagrams(listeners[0].Addr())
+	defer datagrams.close()
 	var isStormPossible atomic.Bool
 	go tuneCollector(p.ctx, isStormPossible.Load)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
@@ -126,6 +128,7 @@ func runProcess(
 		for _, listener := range listeners {
 			_ = listener.Close() // so that dialers are refused at once
 		}
+		datagrams.close()
 		logger.Error("cannot start until the disk has free space", "error", err)
 		return waitForSpace(ctx, keys, data)
 	}
@@ -136,7 +139,7 @@ func runProcess(
 	p.loop.Post(p.node.Start)
 	p.background.Go(func() { p.watchForVolume(directory) })
 	sched.Every(p.loop, tuningInterval, func() { isStormPossible.Store(signing.PredictStormSize(p.node.CommittedView()) > 0) })
-	p.serveDatagrams(listeners[0].Addr())
+	datagrams.isNodeOpen.Store(true)
 	p.serveHTTP(listeners[1], p.newLogHandler())
 	p.serveHTTP(listeners[2], p.newStatusHandler(settings.DataDirectory))
 	logger.Info("replica started", "name", settings.Name, "listen", settings.Listen, "size", p.node.Log().Size())

@@ -96,6 +96,8 @@ type delivery struct {
 	forwarded, direct, fallback Tally
 	// reached holds the members that have answered the forwarder or a datagram. The latter needs no valid acknowledgement.
 	reached memberSet
+	// unawareCount counts the members that have answered a datagram without a valid acknowledgement.
+	unawareCount int
 	// fallbackMember is 0 without the third path.
 	fallbackMember schema.MemberID
 	demote         func()
@@ -173,6 +175,12 @@ func (d *delivery) isDeliveredWithoutFallback() bool {
 
 func (d *delivery) hasReachedAll() bool { return d.reached == 1<<len(d.membership.Members)-1 }
 
+// mayOtherPathDeliver is false if every member has the round, or if a correct one lacks the incarnation: that is not open
+// yet or is marked down, or the members are starting.
+func (d *delivery) mayOtherPathDeliver() bool {
+	return !d.hasReachedAll() && d.unawareCount <= d.membership.MaxFaulty()
+}
+
 func (d *delivery) endPath() {
 	if d.pendingCount--; d.pendingCount == 0 || d.isDeliveredWithoutFallback() || d.hasReachedAll() {
 		d.scope.Close()
@@ -217,6 +225,9 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 			return
 		}
 		d.direct, d.reached = d.direct.merge(d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)), d.reached|1<<position
+		if !d.direct.answered.contains(position) {
+			d.unawareCount++
+		}
 		if d.hasReachedAll() || d.isDeliveredWithoutFallback() {
 			scope.Close()
 		}
@@ -253,7 +264,7 @@ func (d *delivery) finishRound() {
 	d.updateFallback()
 	if result.IsDelivered {
 		d.failureCount = 0
-	} else if d.failureCount++; d.failureCount <= MaxPromptRetries && !d.hasReachedAll() { // Otherwise the members lack the incarnation so far.
+	} else if d.failureCount++; d.failureCount <= MaxPromptRetries && d.mayOtherPathDeliver() {
 		nextAt = d.createdAt + retryDelay
 		if len(d.unreached) > 0 && d.Cluster.HasRelays() { // A relay that fails at once must not use up the retries before the third path.
 			nextAt = d.createdAt + MaxAckDelay
@@ -281,7 +292,7 @@ func (d *delivery) updateFallback() {
 		return
 	}
 	for position, member := range d.membership.Members {
-		if !d.reached.contains(position) {
+		if !d.reached.contains(position) && d.mayOtherPathDeliver() {
 			d.unreached = append(d.unreached, member.ID)
 		}
 	}

@@ -288,6 +288,15 @@ func TestLyingRelayCannotSilenceASlowHost(t *testing.T) {
 	c.requireHeard(t, Timeout-Interval)
 }
 
+// Members that start together derive their keys for seconds, and a whole fleet's datagrams overflow their buffers.
+func TestLostDatagramMakesNoHostDialWhileTheMembersLackItsIncarnation(t *testing.T) {
+	c := startSender(0)
+	c.isMarked, c.withoutDatagrams, c.roundCount = true, allMembers[:4], 0
+	if c.RunFor(time.Minute); len(c.dialed) > 0 || c.roundCount > 15 {
+		t.Errorf("%d rounds have calls to %v, expected at most 15 and none", c.roundCount, c.dialed)
+	}
+}
+
 func TestOutageOrMarkMakesNoHostDialARunningMemberOrLeaveItsRelay(t *testing.T) {
 	for name, startFault := range map[string]func(*fakeCluster){
 		"three members stop":        func(c *fakeCluster) { c.stopped = allMembers[:3] },
