@@ -78,6 +78,11 @@ func (s *Set) probeForLightLoad() {
 	})
 }
 
+// ProbeForBacklog reports whether f+1 replicas are unavailable or under a heavy load. It does not call done after the host's end.
+func (s *Set) ProbeForBacklog(done func(hasBacklog bool)) {
+	s.pollLoads(s.env.Lifetime, s.listProbeAddresses(), loadProbeTimeout, func(load protocol.Load) bool { return load != protocol.LoadLight }, done)
+}
+
 // listProbeAddresses returns one address for each member, or the configured ones without an epoch chain.
 func (s *Set) listProbeAddresses() (addresses []string) {
 	chain := s.config.Trust.GetChain()

@@ -103,10 +103,11 @@ func (r *Reader) fetchHeadFromMembers(done func(error)) {
 
 // fetchHeadViaRelays accepts an advancing head that matches the wall clock. After an outage the log's age lags on every host, and they
 // must not all ask f+1 members. Relays can replay old heads at any pace, so the members decide about any other advancing head.
-func (r *Reader) fetchHeadViaRelays(caller *sched.Scope, done func(error)) {
+// The heads that relays have stored before a cold restart look the same, so it awaitsWallClock while the members start or are busy.
+func (r *Reader) fetchHeadViaRelays(caller *sched.Scope, awaitsWallClock bool, done func(error)) {
 	checkHead := func() error {
 		err := r.checkHeadIsRecent()
-		if err == nil || r.isHeadAdvancing() {
+		if err == nil || r.isHeadAdvancing() && (!awaitsWallClock || r.matchesWallClock()) {
 			return nil
 		}
 		r.recordFetch(false)
@@ -123,7 +124,13 @@ func (r *Reader) fetchHeadViaRelays(caller *sched.Scope, done func(error)) {
 			r.recordFetch(true)
 			done(nil)
 		default:
-			r.fetchHeadFromMembers(done)
+			r.peers.ProbeForBacklog(func(hasBacklog bool) {
+				if hasBacklog {
+					r.fetchHeadViaRelays(caller, true, done)
+				} else {
+					r.fetchHeadFromMembers(done)
+				}
+			})
 		}
 	})
 }
@@ -148,7 +155,7 @@ func (r *Reader) replaceOldHead(scope *sched.Scope, startedAt time.Duration, don
 	}
 	r.headCheck.fetch.Join(scope, func(done func(error)) {
 		if r.peers.HasRelays() {
-			r.fetchHeadViaRelays(scope, done)
+			r.fetchHeadViaRelays(scope, false, done)
 		} else {
 			r.fetchHeadFromMembers(done)
 		}

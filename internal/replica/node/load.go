@@ -13,6 +13,8 @@ const (
 	loadSampleInterval = 250 * time.Millisecond
 	// A load counts as heavy for heavyLoadDuration after a heavy sample.
 	heavyLoadDuration = time.Second
+	// It also does for resumptionDuration after a start, or after an outage of minOutage, while the relays catch up.
+	resumptionDuration, minOutage = 5 * time.Second, time.Second
 	// At heavyEntryRate log entries a second the relays may be what limits a burst.
 	heavyEntryRate = 5000
 	// heavySessionRate is about half of the handshakes that package transport serves in a second beside relays.
@@ -26,6 +28,8 @@ type loadMeter struct {
 	sessionCount          int
 	logSize               int64
 	sampledAt, heavyUntil time.Duration
+	// outageAt is minOutage after the last sample with a quorum, or 0.
+	outageAt time.Duration
 }
 
 // GetLoad returns the answer to a load probe. It may be called from any goroutine.
@@ -40,14 +44,16 @@ func (n *Node) sampleLoad() protocol.Load {
 	m, now, logSize := &n.loadMeter, n.scheduler.Now(), n.committer.GetSize()
 	seconds := (now - m.sampledAt).Seconds()
 	if n.frontend.IsBusy() || float64(logSize-m.logSize) >= heavyEntryRate*seconds || float64(m.sessionCount) >= heavySessionRate*seconds {
-		m.heavyUntil = now + heavyLoadDuration
+		m.heavyUntil = max(m.heavyUntil, now+heavyLoadDuration)
 	}
-	switch m.sessionCount, m.logSize, m.sampledAt = 0, logSize, now; {
-	case !n.mayVote() || !n.hasQuorum():
+	if now >= m.outageAt {
+		m.heavyUntil = now + resumptionDuration
+	}
+	if m.sessionCount, m.logSize, m.sampledAt = 0, logSize, now; !n.mayVote() || !n.hasQuorum() {
 		return protocol.LoadUnavailable
-	case now < m.heavyUntil:
-		return protocol.LoadHeavy
-	default:
-		return protocol.LoadLight
 	}
+	if m.outageAt = now + minOutage; now < m.heavyUntil {
+		return protocol.LoadHeavy
+	}
+	return protocol.LoadLight
 }

@@ -45,3 +45,41 @@ func TestOldAdvancingHeadsOfRelaysFailNoRequest(t *testing.T) {
 		})
 	}
 }
+
+// Relays that start have stored different heads, so those seem to advance.
+func TestColdStartMakesNoHostDialAReplica(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 0, 1)
+	storedHeads := []*schema.Head{workload.head}
+	require(t, cluster.RunFor(5*time.Second))
+	require(t, workload.Drain(time.Minute))
+	storedHeads = append(storedHeads, workload.head)
+	workload.Crash()
+	crashAll(cluster.Replicas...)
+	cluster.ClockOffset += 7 * time.Hour
+	startAll(cluster.Replicas[:4]...)
+	const outage = 6 * time.Second
+	start := cluster.Now()
+	for _, r := range cluster.Relays {
+		r.FilterReply = func(_, reply protocol.Message) protocol.Message {
+			if chain, isChain := reply.(*protocol.ChainReply); isChain && cluster.Now() < start+outage+2*time.Second {
+				return &protocol.ChainReply{Links: chain.Links, Head: storedHeads[min(1, (cluster.Now()-start)/time.Second)]}
+			}
+			return reply
+		}
+	}
+	var hosts []*Client
+	pendingCount := 16
+	for range pendingCount {
+		client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0"})
+		client.Reader.GetRecentHead(client.Lifetime, func(*schema.Head, error) { pendingCount-- })
+		hosts = append(hosts, client)
+	}
+	require(t, cluster.RunFor(outage))
+	startAll(cluster.Replicas[4:]...)
+	require(t, cluster.RunUntil(outage, "each host has a recent head", func() bool { return pendingCount == 0 }))
+	for number, client := range hosts {
+		if client.ReplicaDialCount > 0 {
+			t.Errorf("host %d has dialled %d replicas, expected none", number, client.ReplicaDialCount)
+		}
+	}
+}
