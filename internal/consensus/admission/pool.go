@@ -72,6 +72,13 @@ func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, i
 // Len returns the number of waiting requests.
 func (p *Pool) Len() int { return len(p.entries) - len(p.proposed) }
 
+// HasUrgent reports whether an urgent request waits.
+func (p *Pool) HasUrgent() bool {
+	return slices.ContainsFunc(p.urgent.windows, func(w *window) bool {
+		return slices.ContainsFunc(w.queue, func(entry *poolEntry) bool { return !entry.isTaken })
+	})
+}
+
 // TakeBatch removes requests within the limits, one from each sender in turn. Urgent requests go
 // first, and fill at most half of the batch. The others are grouped by sender, so that a proposal can
 // refer to them as ranges. Call AssignSlot next.

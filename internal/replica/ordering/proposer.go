@@ -60,10 +60,11 @@ type Proposer struct {
 	// isTermActive is set once the view change has ended.
 	isTermActive bool
 
-	attempt      sched.DeferredCall
-	timerPending bool
-	// nextProposal is the earliest time for a proposal while another is in flight.
-	nextProposal time.Duration
+	attempt sched.DeferredCall
+	// timerDueAt is the time of the earliest timer for a proposal, or 0.
+	timerDueAt time.Duration
+	// nextProposal is the earliest time for a proposal while another is in flight, and holdEnd for one without a watched request.
+	nextProposal, holdEnd time.Duration
 	// proposedAt holds when this leader proposed its recent slots, by slot modulo its length.
 	proposedAt    [pipelineDepth]time.Duration
 	commitLatency time.Duration
@@ -237,12 +238,14 @@ func (p *Proposer) proposeBatch() {
 	if p.pool.Len() == 0 && !p.isEndpointUpdateDue() && now < p.lastActivity+view.Parameters().HeartbeatInterval() && !isFirstBatch {
 		return
 	}
-	if core.UndecidedCount() > 0 && now < p.nextProposal {
-		if !p.timerPending {
-			p.timerPending = true
-			p.Scheduler.After(p.nextProposal-now, func() {
-				p.timerPending = false
-				p.proposeBatch()
+	if dueAt := p.getProposalTime(core.UndecidedCount() > 0); now < dueAt {
+		if p.timerDueAt == 0 || dueAt < p.timerDueAt {
+			p.timerDueAt = dueAt
+			p.Scheduler.After(dueAt-now, func() {
+				if p.timerDueAt == dueAt {
+					p.timerDueAt = 0
+					p.proposeBatch()
+				}
 			})
 		}
 		return
@@ -264,6 +267,7 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 		p.pool.AssignSlot(slot)
 		p.proposedAt[slot%pipelineDepth], p.lastActivity = now, now
 		p.nextProposal = now + computeSpacing(p.commitLatency, core.QuorumRoundTripTime())
+		p.holdEnd = now + computeHold(len(requests), p.monitor.GetDeadline())
 		p.Consensus.handleReady()
 	}
 	return err == nil

@@ -58,3 +58,26 @@ func TestSpacingFollowsLoadMoreThanDistance(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeBatchHoldsBackOnlyUnwatchedRequests(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		requestCount       int
+		deadline, expected time.Duration
+	}{{10, 300 * ms, ms}, {300, 300 * ms, 30 * ms}, {3000, 300 * ms, 60 * ms}, {3000, 90 * ms, 30 * ms}} {
+		if hold := computeHold(test.requestCount, test.deadline); hold != test.expected {
+			t.Errorf("hold is %v after %d requests with a deadline of %v, expected %v", hold, test.requestCount, test.deadline, test.expected)
+		}
+	}
+	f := newExecutorFixture(t)
+	p, now := f.newBackup(), f.Clock.Now()
+	p.nextProposal, p.holdEnd = now+2*ms, now+60*ms
+	p.addToPool(3, f.verifyRequest(f.Source.SignEnroll("unwatched")), false)
+	if dueAt := p.getProposalTime(false); dueAt != p.holdEnd {
+		t.Errorf("an unwatched request is due at %v, expected %v", dueAt, p.holdEnd)
+	}
+	p.addToPool(3, f.verifyRequest(f.Source.SignEnroll("watched")), true)
+	if idle, busy := p.getProposalTime(false), p.getProposalTime(true); idle > now || busy != p.nextProposal {
+		t.Errorf("a watched request is due at %v, and at %v behind an undecided slot, expected at once and at %v", idle, busy, p.nextProposal)
+	}
+}

@@ -9,6 +9,11 @@ const (
 	targetDepth = 6
 	// maxNetworkSpacing bounds what distance adds, which is no sign of load, while the pipeline has room.
 	maxNetworkSpacing = 8 * time.Millisecond
+	// A slot costs each member as much as a few hundred requests. So a batch holds back the next one by holdPerRequest for each
+	// of its requests, and from 10,000 a second on batches grow until they are maxProposalSpacing apart. See journal/storm-batches.md.
+	holdPerRequest = 100 * time.Microsecond
+	// holdDivisor leaves most of the members' deadline to consensus.
+	holdDivisor = 3
 )
 
 // computeSpacing returns the time between two proposals that are in flight together.
@@ -16,4 +21,20 @@ func computeSpacing(commitLatency, roundTrip time.Duration) time.Duration {
 	networkTime := min(2*roundTrip, commitLatency)
 	networkSpacing := max(min(networkTime/targetDepth, maxNetworkSpacing), networkTime/(pipelineDepth-2))
 	return min(max(networkSpacing+(commitLatency-networkTime)/targetDepth, minProposalSpacing), maxProposalSpacing)
+}
+
+// computeHold returns the time after a batch of requestCount requests in which only a watched request causes a proposal.
+func computeHold(requestCount int, deadline time.Duration) time.Duration {
+	return min(time.Duration(requestCount)*holdPerRequest, maxProposalSpacing, deadline/holdDivisor)
+}
+
+// getProposalTime returns the earliest time for the next proposal.
+func (p *Proposer) getProposalTime(isSlotUndecided bool) (earliest time.Duration) {
+	if isSlotUndecided {
+		earliest = p.nextProposal
+	}
+	if p.holdEnd > max(earliest, p.Scheduler.Now()) && !p.pool.HasUrgent() {
+		return p.holdEnd
+	}
+	return earliest
 }
