@@ -2,7 +2,9 @@ package state
 
 import (
 	"runtime"
+	"slices"
 
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -59,6 +61,19 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 		}
 	}
 	records.PrefetchValues(keys)
+}
+
+// PrefetchInstances loads the records that operations are about into the processor's cache. An operation may be nil.
+func (v *View) PrefetchInstances(operations []schema.Operation) {
+	for group := range slices.Chunk(operations, prefetchCount) {
+		keys := make([]trie.Key, 0, prefetchCount)
+		for _, operation := range group {
+			if name := GetTargetName(operation); name != nil {
+				keys = append(keys, makeInstanceKey(*name))
+			}
+		}
+		v.records.PrefetchValues(keys)
+	}
 }
 
 func loadFirstBytes(values ...string) (loaded byte) {

@@ -61,15 +61,20 @@ func (f *Frontend) examineArrivals(chunk []*submission, done func()) {
 	}
 	view, sweepStart := f.Executor.GetView(), f.joinSweep(f.Scheduler.Now())
 	f.Scheduler.Go(sched.Urgent, func() {
+		operations := make([]schema.Operation, 0, len(deferred))
 		deferred = slices.DeleteFunc(deferred, func(s *submission) bool {
 			request, err := schema.ParseRequest(s.Encoded)
 			if err != nil || request.Operation.Priority() == schema.PriorityControl {
 				undeferred = append(undeferred, s)
 				return true
 			}
-			s.setQueueOrder(view, request.Operation, sweepStart)
+			operations = append(operations, request.Operation)
 			return false
 		})
+		view.PrefetchInstances(operations)
+		for j, s := range deferred {
+			s.setQueueOrder(view, operations[j], sweepStart)
+		}
 	}, func() {
 		for _, s := range deferred {
 			f.queueSubmission(s)
@@ -114,6 +119,7 @@ func (f *Frontend) checkSubmissions(chunk []*submission, done func()) {
 // checkAgainstView returns the refusal of each verified submission, and sets the queue order of the others if they have none.
 func checkAgainstView(view *state.View, submissions []*submission, sweepStart time.Duration) []*schema.Refusal {
 	check, refusals := view.NewChecker(), make([]*schema.Refusal, len(submissions))
+	ordering.PrefetchInstances(view, submissions)
 	for j, s := range submissions {
 		if refusals[j] = checkRequest(view, check, &s.Verified); refusals[j] == nil && !s.wasQueued {
 			s.setQueueOrder(view, s.Verified.Operation, sweepStart)

@@ -90,7 +90,7 @@ func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
 		return
 	}
 	batch.err = errVerifying
-	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
+	e.verifier.verifyRequests(sender, unverified, nil, func(isAccepted bool) {
 		batch.err = nil
 		if !isAccepted {
 			batch.err = errInvalidRequest

@@ -201,7 +201,7 @@ func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) 
 		return false
 	}
 	// Every member forwards a watched request, and some copies arrive after it has executed.
-	isAdded := !p.Executor.IsLogged(r) && p.pool.Add(sender, r.Digest, r.Encoded, isUrgent)
+	isAdded := (r.isUnlogged || !p.Executor.IsLogged(r)) && p.pool.Add(sender, r.Digest, r.Encoded, isUrgent)
 	if isAdded && p.Executor.isValidRenewal(r) {
 		p.nextProposal = 0
 	}

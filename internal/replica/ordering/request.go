@@ -20,11 +20,29 @@ type Request struct {
 	checkedForSlot uint64
 	// isCharged is set while the leader holds the request and has charged its sender for it.
 	isCharged bool
+	// isUnlogged says that a verifier has not found it in the log. It is cleared once that may be out of date.
+	isUnlogged bool
 }
 
 // IsControl reports whether the verified request has control priority.
 func (r *Request) IsControl() bool {
 	return r.Verified.Operation.Priority() == schema.PriorityControl
+}
+
+// PrefetchInstances loads what view holds about requests into the processor's cache.
+func PrefetchInstances[T interface{ getOperation() schema.Operation }](view *state.View, requests []T) {
+	operations := make([]schema.Operation, len(requests))
+	for i, r := range requests {
+		operations[i] = r.getOperation()
+	}
+	view.PrefetchInstances(operations)
+}
+
+func (r *Request) getOperation() schema.Operation {
+	if r.Verified.Request == nil {
+		return nil
+	}
+	return r.Verified.Operation
 }
 
 // ListEncodings returns the Encoded field of each request.

@@ -43,7 +43,13 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 	if len(unverified) == 0 {
 		return
 	}
-	p.Executor.verifier.verifyRequests(from, unverified, func(isAccepted bool) {
+	// The lookups of a bundle in the log would be a third of the leader's event loop. If this leader has proposed the view's slot,
+	// the later slots of its term hold only requests that it has verified, so a lookup off the loop stays true for a first copy.
+	view, startTerm := p.Executor.GetView(), p.term
+	if bundleDigest == (schema.Hash{}) || view.Seal().Proposer != p.Peers.GetSelf() {
+		view = nil
+	}
+	p.Executor.verifier.verifyRequests(from, unverified, view, func(isAccepted bool) {
 		if !isAccepted {
 			p.ReportInvalidRequest(from)
 			return
@@ -51,8 +57,9 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 		for _, r := range unverified {
 			isFirstCopy := p.Executor.findVerified(r.Digest) == nil
 			p.Executor.cache.addRequest(r)
+			r.isUnlogged = r.isUnlogged && isFirstCopy && p.term == startTerm
 			isUsed := accept(r)
-			if isFirstCopy && !isUsed {
+			if r.isUnlogged = false; isFirstCopy && !isUsed {
 				p.waste.ChargeSender(p.Scheduler.Now(), from, len(r.Encoded))
 			}
 		}
