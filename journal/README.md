@@ -211,6 +211,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Vector code without assembly](vector-code.md)
 - [A table for each key that a client trusts](client-verification.md)
 - [Storms after the arena, the pipeline and the vector code](storm-results.md)
+- [Batches grow in a storm](storm-batches.md)
 - [A replica's renewal inside a burst](renewal-in-a-burst.md)
 - [Keeping the load generator out of its own measurements](storm-generator.md)
 - [A storm that restarts one datacenter](restart-storm.md)

@@ -1,0 +1,25 @@
+# Batches grow in a storm
+
+## Problem
+
+A replica's profile of a storm was flat, and I first planned a dozen small changes of under 1 µs each. Its counters showed what a profile hides: 160,000 certificates took
+500 to 650 slots. The leader spaces proposals by a sixth of their commit latency, so every saving became more slots. A slot has its votes, cosignatures, fsyncs and origin
+signatures, and it hashes the tops of both tries again. Its size also bounds each batch of signature checks, each signing session and each write to a host.
+
+## Options
+
+`tools/fleet/measure-storm 160000` on a 32-core AMD EPYC without AVX-512. The rows are one build with switches, and ran in turn three times. Slots include about 100 of the set-up.
+
+| The leader waits 0.1 ms for each request of its last batch | Slots | Seconds | Replica, µs for each certificate | Client, µs |
+|---|---|---|---|---|
+| Not at all | 499, 650, 532 | 5.11, 5.78, 4.96 | 89.5, 93.9, 83.0 | 273, 292, 266 |
+| Not at all, with twice the unexecuted requests | 469, 537, 571 | 5.06, 5.05, 5.39 | 87.1, 86.5, 89.7 | 279, 268, 282 |
+| **Up to 60 ms** | 190, 187, 182 | 4.43, 4.15, 4.24 | 68.1, 67.0, 64.8 | 264, 254, 243 |
+| The same, with twice the unexecuted requests | 227, 207, 203 | 4.37, 4.19, 4.09 | 67.6, 68.3, 65.0 | 262, 246, 251 |
+| That, and turns of 96 requests for a host | 216, 214, 192 | 4.50, 4.31, 4.02 | 70.1, 67.6, 64.8 | 272, 256, 246 |
+| Up to 120 ms, with twice the unexecuted requests | 180, 154, 176 | 6.80, 6.85, 6.71 | 74.2, 70.0, 65.0 | 274, 266, 254 |
+
+The last row had three view changes in each run. So the wait is also at most a third of the leader's own deadline, which follows the same measurements as its members'.
+
+The rule needs no threshold. At r requests a second, a wait of t collects r·t requests and causes a wait of r·t·0.1 ms, which grows only above 10,000 a second. Peak churn has 3,700.
+A watched request ends the wait: a control operation, or one from a replica with a short window. So a faulty replica's large bundles delay no light load. It can send watched requests to switch the saving off.
