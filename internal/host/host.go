@@ -90,7 +90,7 @@ func New(config Config) (*Host, error) {
 	getHostKey := func() ed25519.PrivateKey { return h.Submitter.GetHostKey() }
 	h.Peers = peers.New(e, peers.Config{
 		Network: config.Network, Trust: store, GetHostKey: getHostKey, Replicas: config.Replicas, Relays: config.Relays, Datacenter: config.Datacenter, Storage: config.Storage,
-		KnownRelays: config.KnownRelays, IsRelay: config.IsRelay || config.AvoidsRelays,
+		KnownRelays: config.KnownRelays, IsRelay: config.IsRelay || config.AvoidsRelays, ForwardsRequests: config.IsRelay,
 	})
 	h.Reader = read.New(e, store, h.Peers, config.Validity)
 	h.Submitter = submit.New(e, submit.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, HostKey: config.HostKey, Validity: config.Validity})

@@ -50,3 +50,8 @@ func (w *WindowLimit) ObserveAnswer(now, latency, networkTime time.Duration) {
 	}
 	w.baseReduction = min(max(w.baseReduction, 0), 2*(maxBaseRequests-minBaseRequests))
 }
+
+// GetAnswerRate returns the number of answers in a second, as of the last one.
+func (w *WindowLimit) GetAnswerRate() float64 {
+	return w.recentCount / max(w.period, queueingTime).Seconds()
+}

@@ -108,14 +108,14 @@ func TestInteractiveLaneServesItsQuotaAndClosesDuringAnOverload(t *testing.T) {
 	c.nodes[1].SetPeerConnected(6, false)
 	c.nodes[1].SetPeerConnected(7, false)
 	signerLane, _ := c.nodes[2].signer.getLane(1, InteractiveLane)
-	// The quota is 12.5 targets in each interval.
+	// The quota is 20 targets in each interval.
 	for _, step := range []struct{ intervalCount, callSize, minCount, maxCount int }{
-		{20, 12, 0, 20 * 12}, // the pools grow
-		{50, 12, 50 * 12, 50 * 12},
-		{70, 24, 70 * 12, 70 * 24},
-		{50, 24, 0, 24},
+		{20, 19, 0, 20 * 19}, // the pools grow
+		{50, 19, 50 * 19, 50 * 19},
+		{70, 38, 70 * 19, 70 * 38},
+		{50, 38, 0, 38},
 		{60, 1, 1, 60},
-		{20, 12, 20 * 12, 20 * 12},
+		{20, 19, 20 * 19, 20 * 19},
 	} {
 		interactiveCount = 0
 		for range step.intervalCount {

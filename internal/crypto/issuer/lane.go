@@ -51,8 +51,8 @@ type laneLimits struct {
 	nonceCost, shareCost time.Duration
 }
 
-// interactiveWindow holds what the lane's quota admits in 400 ms, so that distance alone moves no target to the bulk lane.
-const interactiveWindow = 512
+// interactiveWindow holds what the lane's quota admits in 500 ms, so that neither distance nor a view change moves a target to the bulk lane.
+const interactiveWindow = 1024
 
 var limitsByLane = [LaneCount]laneLimits{
 	BulkLane: {
@@ -61,7 +61,7 @@ var limitsByLane = [LaneCount]laneLimits{
 	},
 	InteractiveLane: {
 		class: sched.Urgent, maxWaiters: interactiveWindow - 1, window: interactiveWindow, minPoolSize: 8, maxPoolSize: interactiveWindow,
-		maxNonceBlocks: 2 * interactiveWindow, maxJobs: 2, nonceCost: 400 * time.Microsecond, shareCost: 400 * time.Microsecond,
+		maxNonceBlocks: 2 * interactiveWindow, maxJobs: 2, nonceCost: 250 * time.Microsecond, shareCost: 250 * time.Microsecond,
 	},
 	UrgentLane: {
 		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64,

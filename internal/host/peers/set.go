@@ -62,6 +62,8 @@ type Config struct {
 	Datacenter  string
 	// IsRelay makes every call Direct.
 	IsRelay bool
+	// ForwardsRequests makes the host prefer the same f+1 replicas as the other relays of Datacenter.
+	ForwardsRequests bool
 	// Storage, unless nil, keeps the addresses of the relays between runs.
 	Storage statefile.Storage
 }
@@ -97,7 +99,7 @@ func New(e *env.Env, config Config) *Set {
 // for each connection.
 func (s *Set) NewSibling() *Set {
 	config := s.config
-	config.Storage = nil
+	config.Storage, config.ForwardsRequests = nil, false
 	return New(s.env, config)
 }
 
@@ -164,6 +166,9 @@ func (s *Set) updateReplicas() {
 		}
 		p.loggedMember = member
 		destination := calling.DescribeReplica(p, member, s.config.Datacenter)
+		if member != nil && s.config.ForwardsRequests {
+			destination.Site, destination.Rank = "", rankForSite(s.config.Trust.GetChain().Latest(), member, s.config.Datacenter)
+		}
 		if member != nil && s.editRank != nil {
 			s.editRank(&destination, member)
 		}
@@ -179,4 +184,18 @@ func (s *Set) updateReplicas() {
 		addReplica(address, nil)
 	}
 	s.caller.SetReplicas(destinations, maxFaulty)
+}
+
+// rankForSite returns 0 for the member that follows the last one of datacenter, and otherwise 1. The two relays of a request so
+// choose the same remote replica. Each replica that holds a copy obtains a threshold signature of its own.
+func rankForSite(membership *schema.Membership, member *schema.Member, datacenter string) int {
+	for index, local := range slices.Backward(membership.Members) {
+		if local.Datacenter == datacenter {
+			if next := &membership.Members[(index+1)%len(membership.Members)]; next.ID == member.ID && next.Datacenter != datacenter {
+				return 0
+			}
+			break
+		}
+	}
+	return 1
 }

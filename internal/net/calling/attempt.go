@@ -46,12 +46,13 @@ type Attempt[K comparable] struct {
 	// IsOptional lets the replica decline the attempt under load.
 	IsOptional bool
 
-	call                     *Call[K]
-	replica                  *replicaState[K]
-	cancel                   func()
-	startedAt                time.Duration
-	earlierResultCount       int
-	isAcknowledged, hasEnded bool
+	call      *Call[K]
+	replica   *replicaState[K]
+	cancel    func()
+	startedAt time.Duration
+	// number counts the attempts at the replica.
+	number, earlierResultCount int
+	isAcknowledged, hasEnded   bool
 	// awaitedDial is set if the replica was not connected at the start.
 	awaitedDial bool
 }
@@ -72,6 +73,8 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 		r.isSilent, r.silentSince = true, now
 	}
 	attempt := &Attempt[K]{Replica: r.Key, IsOptional: isOptional, call: c, replica: r, startedAt: now, earlierResultCount: r.resultCount, awaitedDial: !caller.isConnected(r)}
+	r.startedCount++
+	attempt.number = r.startedCount
 	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
 	c.startedCount++
 	if c.isUrgent() {
@@ -166,13 +169,13 @@ func (a *Attempt[K]) recordResult() {
 	call, caller, r, now := a.call, a.call.caller, a.replica, a.call.caller.getNow()
 	r.err, r.penaltyEnd, r.penaltyCount = nil, 0, 0
 	if call.IsRedundant {
-		r.resultCount, r.resultAt = r.resultCount+1, now
+		r.resultCount, r.resultAt, r.lastServedNumber = r.resultCount+1, now, max(r.lastServedNumber, a.number)
 	}
 	slower := slices.DeleteFunc(slices.Clone(call.attempts), func(other *Attempt[K]) bool { return !other.isSlowerThan(now - a.startedAt) })
 	call.endCall()
 	for _, other := range slower {
 		if call.IsRedundant {
-			caller.abandonReplica(other.replica, ErrNoResult)
+			other.abandonUnlessDraining()
 		} else {
 			caller.penalizeReplica(other.replica, ErrNoResponse, faultPenalty)
 		}
@@ -188,12 +191,36 @@ func (a *Attempt[K]) recordResult() {
 	}
 }
 
+// abandonUnlessDraining follows another replica's result. After a stall of the cluster a late attempt can win by a moment,
+// so a replica that holds further calls has minTimeout to serve them at an adequate rate.
+func (a *Attempt[K]) abandonUnlessDraining() {
+	caller, r, heldCount := a.call.caller, a.replica, len(a.replica.attempts)
+	switch {
+	case !a.isAcknowledged || heldCount == 0:
+		caller.abandonReplica(r, ErrNoResult)
+	case !r.isOnProbation:
+		r.isOnProbation = true
+		caller.config.Scheduler.After(minTimeout, func() {
+			if r.isOnProbation = false; slownessFactor*a.countLaterResults() < min(heldCount, len(r.attempts)+1) {
+				substitute := caller.substitute
+				caller.abandonReplica(r, ErrNoResult)
+				caller.substitute = substitute
+			}
+		})
+	}
+}
+
 // countLaterResults returns how many other calls the replica has served since the attempt started.
 func (a *Attempt[K]) countLaterResults() int { return a.replica.resultCount - a.earlierResultCount }
 
 // hasAdequateRate reports whether the replica's results since the attempt started are enough for the calls that it holds.
 func (a *Attempt[K]) hasAdequateRate() bool {
 	return slownessFactor*a.countLaterResults() >= len(a.replica.attempts)
+}
+
+// isSkipped reports whether the replica has served an attempt that is later by more than the calls that it holds.
+func (a *Attempt[K]) isSkipped() bool {
+	return a.replica.lastServedNumber > a.number+len(a.replica.attempts)
 }
 
 // isInDrainingBacklog reports whether the replica has an adequate rate and a recent result.

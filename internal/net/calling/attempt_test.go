@@ -2,6 +2,8 @@ package calling_test
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,8 +140,52 @@ func TestQueuedRequestHasNoOptionalAttempt(t *testing.T) {
 	setBehaviour(f.replicas, discardAttempt)
 	f.replicas[0].behaviour = ignoreAttempt
 	f.startRequests(20)
-	f.RunFor(time.Second)
+	f.RunFor(9 * roundTrip)
 	f.expectEqual("optional attempt count", f.sumCounts().optionalCount, 2)
+}
+
+// No result exposes the silent primary, as during a change of the leader.
+func TestRequestsBehindASilentPrimaryMoveToConnectedReplicas(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, discardAttempt)
+	f.replicas[0].behaviour = ignoreAttempt
+	f.startRequests(20)
+	f.RunFor(20 * roundTrip)
+	f.expectEqual("required attempt count of the second replica", f.replicas[1].requiredCount, 19)
+	f.expectEqual("dial count", f.sumCounts().dialCount, 3)
+}
+
+// The other replicas decline the copies of the first requests, which the primary then skips while it serves a steady load.
+func TestRequestsThatThePrimarySkipsGetTheirCopies(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(400*time.Millisecond))
+	f.replicas[0].behaviour = discardAttempt
+	f.startRequests(10)
+	f.RunFor(5 * roundTrip)
+	f.replicas[0].behaviour = serveAfter(0)
+	for number := range 100 {
+		if f.startRequests(1); number == 30 {
+			setBehaviour(f.replicas[1:], serveAfter(commitLatency))
+		}
+		f.RunFor(roundTrip)
+	}
+	f.requireResults(110, roundTrip)
+}
+
+// After a stall of the cluster, a late copy wins by a moment.
+func TestReplicaThatDrainsItsCallsAfterAStallStaysThePrimary(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Second))
+	f.replicas[0].behaviour = discardAttempt
+	f.startRequests(20)
+	f.RunFor(200 * time.Millisecond)
+	setBehaviour(f.replicas[1:], serveAfter(0))
+	f.requireResults(1, time.Second)
+	for _, held := range slices.Collect(maps.Keys(f.replicas[0].pending)) {
+		f.finishAttempt(held, nil)
+	}
+	f.RunFor(time.Second)
+	f.expectEqual("rank of the primary", f.getRank(f.replicas[0]), 0)
 }
 
 func TestReplicaThatAcceptsEveryOptionalAttemptGetsABoundedNumber(t *testing.T) {

@@ -196,6 +196,10 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 		return true
 	}
 	r := c.chooseReplica(call, candidates, false)
+	for r != nil && !call.isUrgent() && c.isWindowStuck(r) {
+		candidates = slices.DeleteFunc(candidates, func(other *replicaState[K]) bool { return other == r || !c.isConnected(other) })
+		r = c.chooseReplica(call, candidates, false)
+	}
 	if r == nil || !r.hasOpenWindow() && !call.isUrgent() {
 		return false
 	}
@@ -204,8 +208,14 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 	return true
 }
 
+// isWindowStuck reports whether r has acknowledged none of a full window for the timeout. No result may come to expose
+// it, as while the leader is replaced, so further calls go to the other connected replicas.
+func (c *Caller[K]) isWindowStuck(r *replicaState[K]) bool {
+	return !r.hasOpenWindow() && r.isSilent && c.awaitTime(r.silentSince+c.getTimeout())
+}
+
 // startOptionalAttempts offers r the redundant calls that have fewer than f+1 attempts, newest first.
-// Of a backlog that another replica is draining, r gets only one call in each stallTimeout.
+// Of a backlog that another replica is draining, r gets only those that it has skipped, and one other in each stallTimeout.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool {
 		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() && c.isReady(r, r.retryState, true)
@@ -221,6 +231,13 @@ func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 		offerCall(ends[r.sampleCount%2].Value.(*Call[K]))
 		r.sampleCount++
 		r.nextSampleAt = c.getNow() + c.drawDelay(stallTimeout)
+	}
+	for element := c.redundantCalls.Front(); element != nil && hasCapacity(); element = element.Next() {
+		call := element.Value.(*Call[K])
+		if !slices.ContainsFunc(call.attempts, (*Attempt[K]).isSkipped) {
+			break
+		}
+		offerCall(call)
 	}
 	for element := c.redundantCalls.Back(); element != nil && hasCapacity(); element = element.Prev() {
 		call := element.Value.(*Call[K])

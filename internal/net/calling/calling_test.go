@@ -96,7 +96,11 @@ func TestLiarsDoNotHoldARequestUnderALastingBacklog(t *testing.T) {
 		f.startRequests(1)
 		f.RunFor(time.Second)
 		f.replicas[0].behaviour = serveAfter(0)
-		for range laterRequestCount {
+		for number := range laterRequestCount {
+			if f.resultCount > number { // The held request has exposed a liar, which a further request would replace.
+				laterRequestCount = number
+				break
+			}
 			f.startRequests(1)
 			f.RunFor(500 * time.Millisecond)
 		}

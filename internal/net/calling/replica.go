@@ -91,6 +91,10 @@ type replicaState[K comparable] struct {
 	// These count the pending attempts and the results of redundant calls.
 	redundantCount, resultCount int
 	resultAt                    time.Duration
+	// lastServedNumber is the largest number of an attempt with such a result, of startedCount.
+	lastServedNumber, startedCount int
+	// isOnProbation is set during the wait of abandonUnlessDraining.
+	isOnProbation bool
 	// nextSampleAt is when the replica next gets an optional attempt from a draining backlog.
 	nextSampleAt time.Duration
 	sampleCount  int

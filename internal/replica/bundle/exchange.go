@@ -27,6 +27,7 @@ const (
 	maxAcknowledgements = schema.MaxMembers * maxStoredBytes / minStoredBytes
 	// acknowledgementMargin covers jitter, and the members that are slower than a quorum.
 	acknowledgementMargin = 10 * time.Millisecond
+	leaderChangeDuration  = 500 * time.Millisecond
 	sliceHeaderBytes      = 24
 )
 
@@ -51,7 +52,8 @@ type Exchange struct {
 	stored       expiringMap[schema.Hash, [][]byte]
 	acknowledged expiringMap[acknowledgement, struct{}]
 	// pending holds the calls of OnProposable that wait for acknowledgements, by the digest of their bundle.
-	pending map[schema.Hash][]func()
+	pending             map[schema.Hash][]func()
+	quorumSufficesUntil time.Duration
 }
 
 type acknowledgement struct {
@@ -106,12 +108,21 @@ func measureStoredBytes(bundle *peermsg.Bundle) (byteCount int) {
 // ReceiveAcknowledgement records that holder has stored a bundle, which need not have arrived here yet.
 func (e *Exchange) ReceiveAcknowledgement(holder schema.MemberID, digest schema.Hash) {
 	e.acknowledged.setValue(acknowledgement{holder, digest}, struct{}{}, holder, 1)
-	for _, member := range e.GetChain().Latest().Members {
-		if !e.isHolder(member.ID, digest) {
-			return
+	membership, holderCount := e.GetChain().Latest(), 0
+	for _, member := range membership.Members {
+		if e.isHolder(member.ID, digest) {
+			holderCount++
 		}
 	}
-	e.releasePending(digest)
+	if holderCount == len(membership.Members) || holderCount >= membership.Quorum() && e.Scheduler.Now() < e.quorumSufficesUntil {
+		e.releasePending(digest)
+	}
+}
+
+// ObserveLeaderChange lets a quorum's acknowledgements suffice for a while. The replaced leaders probably send none,
+// and the next bundles hold the requests that have waited for them.
+func (e *Exchange) ObserveLeaderChange() {
+	e.quorumSufficesUntil = e.Scheduler.Now() + leaderChangeDuration
 }
 
 func (e *Exchange) isHolder(member schema.MemberID, digest schema.Hash) bool {

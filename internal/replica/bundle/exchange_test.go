@@ -69,6 +69,22 @@ func TestBundleIsProposableOnceAfterAllAcknowledgementsOrATimeout(t *testing.T) 
 	requireCount(2)
 }
 
+func TestQuorumOfAcknowledgementsSufficesAfterALeaderChange(t *testing.T) {
+	m := newMember(t)
+	m.ObserveLeaderChange()
+	for label := range 2 {
+		bundle := newBundle(1, label, 3)
+		m.ReceiveBundle(2, bundle)
+		for _, holder := range []schema.MemberID{2, 3, 4, 5} {
+			m.ReceiveAcknowledgement(holder, bundle.HashRequests())
+		}
+		if m.proposableCount != 1 {
+			t.Fatalf("%d of %d bundles are proposable, expected only the first", m.proposableCount, label+1)
+		}
+		m.replica.Clock.RunFor(leaderChangeDuration)
+	}
+}
+
 func TestFloodOfBundlesEvictsNoneAndTakesOnlyItsOriginsShare(t *testing.T) {
 	m := newMember(t)
 	for label := range 3 * maxStoredBytes / minStoredBytes {

@@ -92,6 +92,7 @@ type Frontend struct {
 	// The window also covers executed requests until they are answered, so signing has no backlog.
 	windowRequests int
 	windowLimit    admission.WindowLimit
+	stall          stallAllowance
 
 	estimator  waitEstimator
 	completion completion

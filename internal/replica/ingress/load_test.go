@@ -28,6 +28,22 @@ func TestDistanceRaisesTheLightLoadAndNotTheLeadersDeadline(t *testing.T) {
 	}
 }
 
+func TestStallOfTheLeaderDeclinesNoHedgeAtTheUsualRate(t *testing.T) {
+	f := newFixture(t)
+	for range 250 {
+		f.frontend.windowLimit.ObserveAnswer(f.frontend.Scheduler.Now(), 0, 0)
+	}
+	for index := range 400 {
+		f.submitRequest(fmt.Append(nil, index))
+	}
+	for _, stall := range []time.Duration{0, 500 * time.Millisecond} {
+		f.frontend.estimator.lastProgress = f.frontend.Scheduler.Now() - stall
+		if refusal := f.frontend.checkHedge(admission.Payer{}); (refusal == nil) != (stall > 0) {
+			t.Errorf("with 400 requests after a stall of %v at 500 a second, a hedge gets %v", stall, refusal)
+		}
+	}
+}
+
 func TestThrottledAccountGetsNoHedgeAndDelaysNoOthers(t *testing.T) {
 	f, throttled := newFixture(t), admission.Payer{Account: "throttled"}
 	for range minLightLoad + 1 {
