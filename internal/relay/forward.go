@@ -37,6 +37,8 @@ type forwarder struct {
 	stats   ForwardingStats
 	// These are latencyPeriod after the last commit that took less than maxLightLatency, and the last that took more.
 	fastUntil, slowUntil time.Duration
+	// The last commit has taken latency at the replicas, after queueingDelay here.
+	latency, queueingDelay time.Duration
 }
 
 // ForwardingStats describes the requests of hosts.
@@ -78,7 +80,18 @@ func (f *forwarder) isLoaded(r *forwardedRequest) bool {
 	return f.window.getLoad(r.account) >= maxLightLoad || now < f.slowUntil && now >= f.fastUntil
 }
 
-func (f *forwarder) observeCommit(sentAt time.Duration) {
+// estimateWait returns how long the backlog delays a host's first result. A host sends a second required copy of a request that has
+// waited much longer at its other relay.
+func (f *forwarder) estimateWait() time.Duration {
+	if f.window.queuedCount == 0 {
+		return maxLightLatency
+	}
+	drainTime := max(f.latency, maxLightLatency) * time.Duration(1+f.window.queuedCount/f.window.capacity)
+	return max(drainTime, f.queueingDelay)
+}
+
+func (f *forwarder) observeCommit(arrivedAt, sentAt time.Duration) {
+	f.latency, f.queueingDelay = f.host.Now()-sentAt, sentAt-arrivedAt
 	if now := f.host.Now(); now-sentAt < maxLightLatency {
 		f.fastUntil = now + latencyPeriod
 	} else {
@@ -100,7 +113,7 @@ func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 		c.Refuse(schema.Refuse(schema.Malformed, "call %d is still pending", c.CallID))
 	case message.IsHedge && f.isLoaded(r):
 		f.stats.Declined++
-		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay is loaded, and takes no hedge"))
+		c.Refuse(protocol.RefuseFor(f.estimateWait(), schema.Overloaded, "the relay is loaded, and takes no hedge"))
 	case !f.backlog.Reserve(r.account, r.getCharge(), maxBacklogBytes):
 		f.stats.Declined++
 		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay has a backlog of %d requests, and the host's share is full", f.window.queuedCount))
@@ -165,7 +178,7 @@ func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
 		}
 		switch rejection := f.host.Peers.GetRejection(err); {
 		case err == nil:
-			f.observeCommit(sentAt)
+			f.observeCommit(r.arrivedAt, sentAt)
 			if store.ObserveHead(&reply.Receipt.Head); !r.isCancelled {
 				f.stats.Latency.Observe(f.host.Now() - r.arrivedAt)
 			}

@@ -21,6 +21,8 @@ const (
 
 	// A replica gets no retry for the RetryAfter of its refusal, between minTimeout and maxRetryDelay.
 	maxRetryDelay = 2 * time.Second
+	// A relay has thousands of hosts, so its RetryAfter delays their optional attempts by up to maxRelayDeclineDelay.
+	maxRelayDeclineDelay = 10 * time.Second
 	// stallTimeout separates the samples of a draining backlog, and the attempts of a redundant call beyond f+1.
 	stallTimeout = 5 * time.Second
 
@@ -233,6 +235,9 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 	case errors.Is(err, ErrInvalidReply):
 		c.abandonReplica(r, err)
 	case refusal != nil && isOptional:
+		if c.config.SilenceTimeout > 0 {
+			delay = min(max(refusal.RetryAfter, delay), maxRelayDeclineDelay)
+		}
 		next.optionalRetryAt = now + c.drawDelay(delay)
 	default:
 		if r.err == nil { // One failure does not justify a handshake.
