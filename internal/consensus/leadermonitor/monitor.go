@@ -50,6 +50,8 @@ type Conditions struct {
 	WaitingSince time.Duration
 	// UnproposedDuration is the longest that a watched request has awaited its proposal, or zero.
 	UnproposedDuration time.Duration
+	// OwnUnproposedDuration is the same for the member's own requests, which under load are not watched.
+	OwnUnproposedDuration time.Duration
 	// RoundTrip is the time within which a quorum answers.
 	RoundTrip time.Duration
 	// WriteDuration is how long the member's current write of votes has taken, or zero.
@@ -109,11 +111,18 @@ func (m *Monitor) Tick(c Conditions) {
 	m.viewChangeCount = min(m.viewChangeCount, c.MaxFaulty+maxDoublings)
 	m.updateDeadline(c, elapsed)
 
+	budget := max(m.proposalDeadline, budgetStepCount*m.slowestStep)
+	// Under load a correct leader's proposals are often a little late, so only a delay that uses the whole budget at once counts.
+	if !c.IsCatchingUp && !c.MaySendBundles && min(c.OwnUnproposedDuration, c.Now-m.restartedAt) > m.proposalDeadline+budget {
+		m.lateness = 1
+		m.ReportFault(c.Now, "it has stopped proposing")
+		return
+	}
 	if c.IsCatchingUp || !m.isLeaderLate(c) {
 		m.lateness = max(0, m.lateness-float64(elapsed)/float64(budgetRefillTime))
 		return
 	}
-	m.lateness = min(1, m.lateness+float64(elapsed)/float64(max(m.proposalDeadline, budgetStepCount*m.slowestStep)))
+	m.lateness = min(1, m.lateness+float64(elapsed)/float64(budget))
 	if m.lateness == 1 {
 		m.ReportFault(c.Now, "its decisions are late")
 	}

@@ -73,6 +73,13 @@ func TestComplaints(t *testing.T) {
 		{"one stall", true, func(m *member) { m.runRequest(150 * millisecond) }},
 		{"rare short stalls", false, func(m *member) { m.runRequests(10, 130*millisecond, budgetRefillTime) }},
 		{"periodic short stalls", true, func(m *member) { m.runRequests(2, 130*millisecond, 5*time.Second) }},
+		{"own requests with short delays of their proposals", false, func(m *member) {
+			m.OwnUnproposedDuration = 100 * millisecond
+			m.runIdle(time.Minute)
+		}},
+		{"an own request without a proposal", true, func(m *member) {
+			m.runFor(120*millisecond, func(elapsed time.Duration) { m.OwnUnproposedDuration = elapsed })
+		}},
 		{"timely proposals", false, func(m *member) { m.runUnproposed(1000, 50*millisecond) }},
 		{"late proposals with timely decisions", true, func(m *member) { m.runUnproposed(10, 60*millisecond) }},
 		{"bundles excuse no late proposal", true, func(m *member) {

@@ -103,11 +103,23 @@ func (c *Core) verifyCertificate(certificate *Certificate, phase Phase) error {
 		if slices.ContainsFunc(certificate.Endorsements[:i], func(e Endorsement) bool { return e.Member == endorsement.Member }) {
 			return fmt.Errorf("%v certificate lists member %d twice", phase, endorsement.Member)
 		}
-		if err := c.verifyVote(&Vote{certificate.Statement, endorsement}); err != nil {
-			return err
+		if vote := (Vote{certificate.Statement, endorsement}); !c.holdsValidBallot(&vote) {
+			if err := c.verifyVote(&vote); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// holdsValidBallot reports whether a slot holds exactly vote, with a valid signature. The certificates of a view change repeat those.
+func (c *Core) holdsValidBallot(vote *Vote) bool {
+	signer, index := c.findPeer(vote.Member), vote.Slot-c.checkpoint.Slot-1
+	if signer == nil || vote.Slot <= c.checkpoint.Slot || index >= uint64(len(c.slots)) {
+		return false
+	}
+	stored := &c.slots[index].getBallots(vote.Phase)[signer.index]
+	return stored.Vote == *vote && c.verifyBallot(stored)
 }
 
 // detectEquivocation reports evidence if vote conflicts with the stored ballot of the same member.

@@ -81,19 +81,23 @@ func (f *Frontend) ObserveDecision(batch *ordering.Batch) {
 	}
 }
 
-// FindOldestUndecided returns the earliest time from which an undecided request is timed, or the current time.
+// FindOldestWaiting returns the earliest times from which an undecided request and one without a proposal are timed, or the current time.
 // That is its grace period after it entered the window.
-func (f *Frontend) FindOldestUndecided(getGracePeriod func(*ordering.Request) time.Duration) time.Duration {
-	oldest := f.Scheduler.Now()
+func (f *Frontend) FindOldestWaiting(getGracePeriod func(*ordering.Request) time.Duration) (undecided, unproposed time.Duration) {
+	undecided, unproposed = f.Scheduler.Now(), f.Scheduler.Now()
 	for _, window := range [][]*submission{f.control, f.forwarded} {
 		for _, s := range window {
-			if s.forwardedAt >= oldest {
+			if s.forwardedAt >= unproposed {
 				break
 			}
-			if !s.isDecided && !f.Executor.IsLogged(&s.Request) {
-				oldest = min(oldest, s.forwardedAt+getGracePeriod(&s.Request))
+			if s.isDecided || s.slot != 0 && s.forwardedAt >= undecided || f.Executor.IsLogged(&s.Request) {
+				continue
+			}
+			timedFrom := s.forwardedAt + getGracePeriod(&s.Request)
+			if undecided = min(undecided, timedFrom); s.slot == 0 {
+				unproposed = min(unproposed, timedFrom)
 			}
 		}
 	}
-	return oldest
+	return undecided, unproposed
 }

@@ -63,7 +63,10 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{
 		Env: shared, Peers: &n.peers, Frontend: &n.frontend, Bundles: &n.bundles, Consensus: &n.consensus, Executor: &n.executor, Committer: &n.committer,
-		OnLeaderReplaced: n.signer.AvoidSigner,
+		OnLeaderReplaced: func(leader schema.MemberID) {
+			n.signer.AvoidSigner(leader)
+			n.bundles.ObserveLeaderChange()
+		},
 	})
 	n.consensus.Init(ordering.ConsensusConfig{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Bundles: &n.bundles, Executor: &n.executor, Committer: &n.committer,

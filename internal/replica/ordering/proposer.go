@@ -34,7 +34,7 @@ type ProposerConfig struct {
 	}
 	Frontend interface {
 		CountQueued() int
-		FindOldestUndecided(getGracePeriod func(*Request) time.Duration) time.Duration
+		FindOldestWaiting(getGracePeriod func(*Request) time.Duration) (undecided, unproposed time.Duration)
 		ForwardAgain()
 	}
 	Bundles   *bundle.Exchange
@@ -133,7 +133,6 @@ func (p *Proposer) startTerm(next term) {
 		p.decidedWatched = nil // slots behind the boundary are void
 	} else if p.term.leader != 0 && next.leader != 0 {
 		p.OnLeaderReplaced(p.term.leader)
-		p.Bundles.ObserveLeaderChange()
 	}
 	p.term, p.isTermActive, p.isComplaining = next, false, false
 	p.monitor.EnterView(p.Scheduler.Now(), next.view)

@@ -10,9 +10,11 @@ import (
 
 type idleFrontend struct{}
 
-func (idleFrontend) CountQueued() int                                               { return 0 }
-func (idleFrontend) FindOldestUndecided(func(*Request) time.Duration) time.Duration { return 0 }
-func (idleFrontend) ForwardAgain()                                                  {}
+func (idleFrontend) CountQueued() int { return 0 }
+func (idleFrontend) FindOldestWaiting(func(*Request) time.Duration) (undecided, unproposed time.Duration) {
+	return 0, 0
+}
+func (idleFrontend) ForwardAgain() {}
 
 func TestWatchedRequestAcrossAViewChange(t *testing.T) {
 	f := newExecutorFixture(t)

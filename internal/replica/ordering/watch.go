@@ -157,7 +157,7 @@ func (p *Proposer) ObserveDecision(batch *Batch) {
 	p.watched = slices.DeleteFunc(p.watched, func(w *watchedRequest) bool { return w.slot != 0 })
 }
 
-// findOldestArrival returns when the oldest undecided request arrived, or the current time. Requests
+// findOldestArrival returns when the oldest watched request arrived, or the current time. Requests
 // whose decision this member has missed are recognized in the state.
 func (p *Proposer) findOldestArrival() time.Duration {
 	oldest := p.Scheduler.Now()
@@ -168,24 +168,26 @@ func (p *Proposer) findOldestArrival() time.Duration {
 	if len(p.watched) > 0 {
 		oldest = min(oldest, p.watched[0].startsAt)
 	}
-	return min(oldest, p.Frontend.FindOldestUndecided(p.getGracePeriod))
+	return oldest
 }
 
 // monitorLeader ticks the monitor, and passes its verdict to the core.
 func (p *Proposer) monitorLeader() {
 	core, now := p.Consensus.core, p.Scheduler.Now()
+	ownUndecided, ownUnproposed := p.Frontend.FindOldestWaiting(p.getGracePeriod)
 	conditions := leadermonitor.Conditions{
-		Now:                now,
-		WaitingSince:       p.findOldestArrival(),
-		UnproposedDuration: p.measureUnproposed(),
-		RoundTrip:          p.Consensus.GetQuorumRoundTrip(),
-		WriteDuration:      p.Consensus.getWriteDuration(),
-		CommittedSlot:      p.Committer.GetView().Seal().Slot,
-		QueueLength:        p.Frontend.CountQueued(),
-		MaySendBundles:     now < p.bundleDelayEnd,
-		MaxIdleDuration:    2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
-		MaxFaulty:          p.GetChain().Latest().MaxFaulty(),
-		IsCatchingUp:       p.Executor.GetSize() < p.Committer.GetTargetSize() && !p.Executor.IsNextSlotDecided(),
+		Now:                   now,
+		WaitingSince:          min(p.findOldestArrival(), ownUndecided),
+		OwnUnproposedDuration: now - ownUnproposed,
+		UnproposedDuration:    p.measureUnproposed(),
+		RoundTrip:             p.Consensus.GetQuorumRoundTrip(),
+		WriteDuration:         p.Consensus.getWriteDuration(),
+		CommittedSlot:         p.Committer.GetView().Seal().Slot,
+		QueueLength:           p.Frontend.CountQueued(),
+		MaySendBundles:        now < p.bundleDelayEnd,
+		MaxIdleDuration:       2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
+		MaxFaulty:             p.GetChain().Latest().MaxFaulty(),
+		IsCatchingUp:          p.Executor.GetSize() < p.Committer.GetTargetSize() && !p.Executor.IsNextSlotDecided(),
 	}
 	if p.Committer.GetView().Seal().Generation < p.GetChain().Generation() {
 		conditions.MaxIdleDuration = firstBatchTimeout
