@@ -12,6 +12,18 @@ An instance needed an entry in the agent's configuration and a reload, which a j
 | An instance that is both claimed and configured | the configuration takes it | The registry first refused the later one, so any allowed user could have blocked the agent's reloads. |
 
 A terminal sends Ctrl-C to the parent and to the command, and a forwarded copy would be a second one, which many programs take as an order to abort. Go does not say who has sent a signal.
-So the parent drops the terminal's three signals while its standard input is a terminal in whose foreground it runs.
+The parent first dropped the terminal's signals while its standard input was a terminal in whose foreground it ran. That also dropped `kill -INT`, and doubled Ctrl-C with a redirected input.
+
+| Option | Result |
+|---|---|
+| Give the command its own foreground group, as tini does | Ctrl-C no longer reaches a calling script or the rest of a pipeline, and the parent must emulate job control. |
+| Read `si_code`, with signalfd or a handler | The runtime unblocks `SIGINT` on every thread, and a handler needs cgo or assembly. |
+| **A further process in the group, which a signal to the group ends** | Chosen. It is `sh` with two traps, and runs only with a controlling terminal. The parent closes its input and reads its exit code, so no timeout decides. |
+
+The first test sent `kill -INT` microseconds after a Ctrl-C, and failed in 3 of about 400 runs on overloaded cores: the two merged while pending, as standard signals may.
+
+A claim replaced the endpoint of `septet name register`, and removed it at the end. The agent now looks the instance up first, unless its ID is a generated one. A refusal waits for a head
+that is not older than the claim, so the endpoint of the previous run never causes one. An absence is taken from a fresh lookup, so a registration of the last seconds can still be replaced.
+A condition in the `Issue` would close that window, at the price of a field in the log that only the first request of a claim may carry.
 
 A restart of the agent needs no stored state. The agent releases what it has not declared 6 s after it adopts its predecessor's registrations, and callers claim again twice a second.

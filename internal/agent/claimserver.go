@@ -142,6 +142,9 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 	if s.consulRegistry != nil && consul.IsInstanceID(name.Instance) { // The end of the claim would release the registration.
 		return refuseClaim(http.StatusConflict, "instance ID %s has the form that is reserved for registrations through Consul's API", name.Instance)
 	}
+	if err := s.checkForeignEndpoint(held.ctx, name); err != nil {
+		return err
+	}
 	update.Upsert(service, 0)
 	if err := update.Commit(s.lifetime); err != nil {
 		return refuseClaim(http.StatusConflict, "%v", err)
@@ -185,6 +188,18 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 		}
 	}
 	return context.Cause(held.ctx)
+}
+
+// checkForeignEndpoint refuses an instance that a command or another process has registered, whose endpoint the claim would replace.
+func (s *claimServer) checkForeignEndpoint(ctx context.Context, name schema.InstanceName) error {
+	if claimapi.IsGeneratedID(name.Instance) {
+		return nil
+	}
+	address, err := s.client.FindForeignEndpoint(ctx, name)
+	if address != "" {
+		return refuseClaim(http.StatusConflict, "instance %s already has the endpoint %s; choose another ID, or end its process or use `septet name deregister`", name, address)
+	}
+	return err
 }
 
 // sendState then waits for minWriteInterval, so that a series of revocations costs each claim one CRL a second.

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -49,7 +48,7 @@ func newRunCommand() *cobra.Command {
 			request := &settings.Request
 			request.Service, request.LifetimeSeconds = arguments[0], uint32(min(lifetime/time.Second, math.MaxUint32))
 			if request.Instance == "" {
-				request.Instance = "run-" + strings.ToLower(rand.Text()[:16])
+				request.Instance = claimapi.GenerateInstanceID()
 			}
 			_, requestErr := request.Normalize()
 			if err := cmp.Or(schema.ValidateLifetime("--lifetime", lifetime), requestErr); err != nil {

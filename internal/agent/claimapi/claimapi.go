@@ -6,7 +6,10 @@ package claimapi
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/config"
@@ -21,6 +24,14 @@ const (
 	// WorkloadAPIProtocol is the value of the header Upgrade.
 	WorkloadAPIProtocol = "spiffe-workload-api"
 )
+
+var randomIDPattern = regexp.MustCompile(`^run-[a-z2-7]{16}$`)
+
+// GenerateInstanceID returns an ID that no other instance has.
+func GenerateInstanceID() string { return "run-" + strings.ToLower(rand.Text()[:16]) }
+
+// IsGeneratedID reports whether id has the form of a result of GenerateInstanceID.
+func IsGeneratedID(id string) bool { return randomIDPattern.MatchString(id) }
 
 // A Request names an instance. Only Service and Instance are required.
 type Request struct {

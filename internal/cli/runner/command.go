@@ -10,19 +10,13 @@ import (
 	"slices"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lomafreight/septet/internal/base/program"
 )
 
-var (
-	// terminalSignals reach every process of the terminal's foreground group.
-	terminalSignals = []os.Signal{syscall.SIGINT, syscall.SIGQUIT, syscall.SIGWINCH}
-	// ownSignals concern this process: those of job control, of its child and its output, and of the Go runtime.
-	ownSignals = []syscall.Signal{
-		syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGCONT, syscall.SIGCHLD, syscall.SIGPIPE, syscall.SIGURG, syscall.SIGPROF,
-	}
-)
+// ownSignals concern this process: those of job control, of its child and its output, and of the Go runtime.
+var ownSignals = []syscall.Signal{
+	syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGCONT, syscall.SIGCHLD, syscall.SIGPIPE, syscall.SIGURG, syscall.SIGPROF,
+}
 
 // getMaxSignal includes the real-time signals of Linux. Notify ignores a signal that cannot be caught.
 func getMaxSignal() syscall.Signal {
@@ -46,12 +40,14 @@ func runCommand(ctx context.Context, command *exec.Cmd) (exitCode int, err error
 	runtime.LockOSThread() // The death signal follows the thread that has started the command.
 	defer runtime.UnlockOSThread()
 	command.SysProcAttr = program.NewChildAttributes()
+	probe := startGroupSignalProbe() // Its process ends with this one.
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
 	go func() {
 		for received := range signals {
-			if !slices.Contains(terminalSignals, received) || !isInForeground() {
+			// Many programs take a second Ctrl-C as an order to abort.
+			if !probe.isGroupSignal(received.(syscall.Signal)) || !isInOwnGroup(command.Process) {
 				_ = command.Process.Signal(received) // It fails only if the command has ended.
 			}
 		}
@@ -65,8 +61,7 @@ func runCommand(ctx context.Context, command *exec.Cmd) (exitCode int, err error
 	return command.ProcessState.ExitCode(), nil
 }
 
-// isInForeground reports whether the command gets Ctrl-C from the terminal. Many programs take a second one as an order to abort.
-func isInForeground() bool {
-	group, err := unix.IoctlGetInt(unix.Stdin, unix.TIOCGPGRP)
-	return err == nil && group == unix.Getpgrp()
+func isInOwnGroup(process *os.Process) bool {
+	group, err := syscall.Getpgid(process.Pid)
+	return err == nil && group == syscall.Getpgrp()
 }
