@@ -230,7 +230,14 @@ func (c *controller) leadTerm(ctx context.Context) error {
 }
 
 func (c *controller) runControllers(ctx context.Context, registry *instances.Registry) error {
-	if err := registry.WaitUntilReady(ctx); err != nil || !c.waitForCaches(ctx) {
+	if !c.waitForCaches(ctx) {
+		return nil
+	}
+	// With older objects than its predecessor has had, this leader would withdraw ready pods and register others.
+	if err := runAll(ctx, registry.WaitUntilReady,
+		func(ctx context.Context) error { return c.pods.WaitUntilCurrent(ctx, c.Logger) },
+		func(ctx context.Context) error { return c.services.WaitUntilCurrent(ctx, c.Logger) },
+	); err != nil {
 		return err
 	}
 	podController := &pods.Controller{Pods: c.pods, Services: c.services, Registry: registry, Recorder: c.recorder, Logger: c.Logger}

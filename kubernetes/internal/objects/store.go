@@ -76,22 +76,29 @@ func newInformer(source toolscache.ListerWatcher, example runtime.Object, resync
 			return nil
 		})
 	}
-	return toolscache.NewSharedIndexInformer(&toolscache.ListWatch{ListWithContextFunc: listPage, WatchFuncWithContext: complete.WatchWithContext}, example, resyncPeriod, indexers)
+	compacting := &toolscache.ListWatch{ListWithContextFunc: listPage, WatchFuncWithContext: complete.WatchWithContext}
+	return &informer{toolscache.NewSharedIndexInformer(compacting, example, resyncPeriod, indexers), complete}
+}
+
+type informer struct {
+	toolscache.SharedIndexInformer
+	// source gives complete objects, with the informer's selectors.
+	source toolscache.ListerWatcherWithContext
 }
 
 // A Store holds the objects of one kind, as type T of this package. It is safe for concurrent use.
 type Store[T any] struct {
 	Kind     schema.GroupVersionKind
-	informer toolscache.SharedIndexInformer
+	informer *informer
 }
 
 // OpenStore returns the Store of kind, whose Go type is that of example. It is filled once source has started.
 func OpenStore[T any](ctx context.Context, source cache.Cache, kind schema.GroupVersionKind, example client.Object) (*Store[T], error) {
-	informer, err := source.GetInformer(ctx, example)
+	opened, err := source.GetInformer(ctx, example)
 	if err != nil {
 		return nil, fmt.Errorf("watch %s: %w", kind.Kind, err)
 	}
-	return &Store[T]{kind, informer.(toolscache.SharedIndexInformer)}, nil
+	return &Store[T]{kind, opened.(*informer)}, nil
 }
 
 func convertObject[T any](object any) *T {

@@ -17,14 +17,20 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	certificatesv1 "k8s.io/api/certificates/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	metav1validation "k8s.io/apimachinery/pkg/apis/meta/v1/validation"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/validation/field"
+	strictjson "sigs.k8s.io/json"
 
+	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/kubernetes/internal/objects"
+	"github.com/lomafreight/septet/schema"
 )
 
 const testDomain, ownName = "example.test", "shop.retail.ns.example.test"
@@ -91,6 +97,31 @@ func TestPodRequestOfVersion1(t *testing.T) {
 		}}
 		if actual := describeIssue(t, kind, decodeRequest(complete)); !strings.HasPrefix(actual, expected) {
 			t.Errorf("the result is %q, expected %q", actual, expected)
+		}
+	}
+}
+
+// TestStatusHasOnlyFieldsOfVersion1 stands in for an API server of that version, which would drop any other field.
+func TestStatusHasOnlyFieldsOfVersion1(t *testing.T) {
+	decodeStatus := func(patch map[string]any) (status certificatesv1.PodCertificateRequestStatus) {
+		strictErrs, err := strictjson.UnmarshalStrict(testutil.Must(json.Marshal(patch)), &status)
+		testutil.RequireNoError(t, errors.Join(append(strictErrs, err)...))
+		if errs := metav1validation.ValidateConditions(status.Conditions, field.NewPath("conditions")); len(errs) > 0 || len(status.Conditions) != 1 {
+			t.Fatalf("the conditions are %v with errors %v, expected one that is valid", status.Conditions, errs)
+		}
+		return status
+	}
+	for reason, expected := range map[string]string{"NotGranted": "Denied", reasonLifetimeTooShort: "Failed"} {
+		if status := decodeStatus(podRequests{}.formatRefused(nil, &refusal{reason, "cause"})); status.Conditions[0].Type != expected || status.CertificateChain != "" {
+			t.Errorf("the status for %s is %v, expected only the condition %s", reason, status, expected)
+		}
+	}
+	leaf := &x509.Certificate{Raw: []byte("leaf"), NotBefore: time.Unix(1e9, 0), NotAfter: time.Unix(1e9, 0).Add(minPodLifetime)}
+	for range 100 {
+		status := decodeStatus(podRequests{}.formatIssued(nil, &renewal.Certificate{Leaf: leaf, Receipt: new(schema.Receipt)}))
+		margin := min(status.BeginRefreshAt.Sub(leaf.NotBefore), leaf.NotAfter.Sub(status.BeginRefreshAt.Time))
+		if status.Conditions[0].Type != "Issued" || status.CertificateChain == "" || !status.NotBefore.Time.Equal(leaf.NotBefore) || !status.NotAfter.Time.Equal(leaf.NotAfter) || margin < 10*time.Minute {
+			t.Fatalf("the status is %v, expected the validity of the leaf and a refresh at least 10 minutes from its ends", status)
 		}
 	}
 }

@@ -58,14 +58,14 @@ func (w *ConfigMapWriter) watchChanges(ctx context.Context, enqueue func(fairque
 }
 
 func (w *ConfigMapWriter) reconcileConfigMap(ctx context.Context, key fairqueue.Key) (retryDelay time.Duration, err error) {
-	configMap, latest := w.ConfigMaps.Get(key), w.Source.latest.Load()
+	configMap := w.ConfigMaps.Get(key)
 	if configMap == nil {
 		return 0, nil
 	}
 	if !w.Source.HasQuorum() { // A successor may have written later values.
 		return configMapInterval, nil
 	}
-	data, err := listChanges(configMap, latest)
+	data, err := listChanges(configMap, w.Source.latest.Load())
 	if err != nil {
 		w.Recorder.Event(configMap.NewReference(w.ConfigMaps.Kind), corev1.EventTypeWarning, "RevocationListTooLong", err.Error())
 		w.Logger.Error("cannot publish the CRL", "namespace", key.Namespace, "error", err)
