@@ -80,7 +80,9 @@ func (d *checkDefinition) probe(ctx context.Context) (_ checkStatus, output stri
 		return critical, redact.MaskURLs(err.Error())
 	}
 	for name, values := range d.Header {
-		request.Header[http.CanonicalHeaderKey(name)] = values
+		for _, value := range values {
+			request.Header.Add(name, value)
+		}
 	}
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: d.TLSSkipVerify, ServerName: d.TLSServerName}}}

@@ -1,20 +1,21 @@
 package consul
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
@@ -70,17 +71,21 @@ type serviceDefinition struct {
 type weights struct{ Passing, Warning int }
 
 // A checkDefinition has the supported fields of a check's registration. Exactly one of TCP, HTTP and TTL is set.
+// The tag "types" limits a field to those results of getType.
 type checkDefinition struct {
 	ID, CheckID, Name, Notes, ServiceID string
 	// Status holds until the first result.
 	Status checkStatus
 
-	TCP, HTTP, Method, Body, TLSServerName string
-	Header                                 http.Header
-	TLSSkipVerify, DisableRedirects        bool
+	TCP, HTTP string
+	// Nomad sends Timeout with the TTL check of a script too, and applies it to the script.
+	TTL, Interval, Timeout, DeregisterCriticalServiceAfter duration
 
-	TTL, Interval, Timeout, DeregisterCriticalServiceAfter              duration
-	SuccessBeforePassing, FailuresBeforeWarning, FailuresBeforeCritical uint
+	SuccessBeforePassing, FailuresBeforeWarning, FailuresBeforeCritical uint `types:"tcp http"`
+
+	Method, Body, TLSServerName     string      `types:"http"`
+	Header                          http.Header `types:"http"`
+	TLSSkipVerify, DisableRedirects bool        `types:"http"`
 }
 
 // A duration is written as text such as "10s", or as nanoseconds.
@@ -94,47 +99,6 @@ func (d *duration) UnmarshalJSON(encoded []byte) error {
 	parsed, err := time.ParseDuration(text)
 	*d = duration(parsed)
 	return err
-}
-
-// decodeFields refuses a field that target lacks, unless its value is empty: clients send all the fields that they know.
-func decodeFields(encoded []byte, target any) error {
-	var fields map[string]any
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.UseNumber()
-	if err := decoder.Decode(&fields); err != nil || decoder.More() {
-		return cmp.Or(err, errors.New("there is data after the JSON object"))
-	}
-	maps.DeleteFunc(fields, func(_ string, value any) bool { return isEmpty(value) })
-	encoded, err := json.Marshal(fields)
-	if err != nil {
-		return err
-	}
-	decoder = json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(target)
-	if name, isUnknown := strings.CutPrefix(fmt.Sprint(err), "json: unknown field "); isUnknown {
-		return fmt.Errorf("the field %s is not supported by Septet", name)
-	}
-	return err
-}
-
-func isEmpty(value any) bool {
-	switch value := value.(type) {
-	case map[string]any:
-		return len(value) == 0
-	case []any:
-		return len(value) == 0
-	default:
-		return value == nil || value == "" || value == false || value == json.Number("0")
-	}
-}
-
-func decodeBody(request *http.Request, target any) error {
-	body, err := io.ReadAll(request.Body)
-	if err == nil {
-		err = decodeFields(body, target)
-	}
-	return markBadRequest(err)
 }
 
 // markBadRequest returns nil for nil.
@@ -156,8 +120,8 @@ func (d *serviceDefinition) normalize() (checks []*checkDefinition, err error) {
 		return nil, fmt.Errorf("field Port is %d, expected 1 to 65535", d.Port)
 	case d.Address != "" && addressErr != nil:
 		return nil, fmt.Errorf("field Address is %q, expected an IP address", d.Address)
-	case d.Weights != nil && (d.Weights.Passing > 1 || d.Weights.Warning > 1):
-		return nil, errors.New(`the field "Weights" is not supported by Septet with a value above 1`)
+	case d.Weights != nil && *d.Weights != weights{1, 1}:
+		return nil, fmt.Errorf(`the field "Weights" is not supported by Septet with the values %+v, expected 1 for both`, *d.Weights)
 	}
 	for key := range d.Meta {
 		if strings.HasPrefix(key, reservedPrefix) {
@@ -175,6 +139,9 @@ func (d *serviceDefinition) normalize() (checks []*checkDefinition, err error) {
 		defaultID := "service:" + d.ID
 		if len(d.Checks) > 1 {
 			defaultID += fmt.Sprint(":", index+1)
+		}
+		if check.ServiceID != "" && check.ServiceID != d.ID {
+			return nil, fmt.Errorf("check: field ServiceID is %.80q, expected the ID of its service, %q", check.ServiceID, d.ID)
 		}
 		check.CheckID, check.ServiceID, check.Name = cmp.Or(check.CheckID, check.ID, defaultID), d.ID, cmp.Or(check.Name, "Service '"+d.Name+"' check")
 		if err := check.normalize(); err != nil {
@@ -199,6 +166,9 @@ func (d *serviceDefinition) buildLabels(isWarning bool) schema.Labels {
 }
 
 func (d *checkDefinition) normalize() (err error) {
+	if d.ID != "" && d.CheckID != "" && d.ID != d.CheckID {
+		return fmt.Errorf("check %.80q: field CheckID is %.80q, expected the same as ID", d.ID, d.CheckID)
+	}
 	d.ID, d.CheckID, d.Status = cmp.Or(d.CheckID, d.ID, d.Name), "", cmp.Or(d.Status, critical)
 	kinds := slices.DeleteFunc([]bool{d.TCP != "", d.HTTP != "", d.TTL != 0}, func(isSet bool) bool { return !isSet })
 	switch {
@@ -212,6 +182,10 @@ func (d *checkDefinition) normalize() (err error) {
 		err = errors.New("a duration is negative")
 	case (d.Interval == 0) == (d.TTL == 0):
 		err = errors.New("expected the field Interval with TCP and HTTP, and not with TTL")
+	case d.FailuresBeforeWarning > d.FailuresBeforeCritical:
+		err = fmt.Errorf("field FailuresBeforeWarning is %d, expected at most FailuresBeforeCritical, %d", d.FailuresBeforeWarning, d.FailuresBeforeCritical)
+	case d.Method != "" && !httpguts.ValidHeaderFieldName(d.Method): // Both are tokens of RFC 9110.
+		err = fmt.Errorf("field Method is %.80q, expected an HTTP method", d.Method)
 	case d.TCP != "":
 		_, _, err = net.SplitHostPort(d.TCP)
 	case d.HTTP != "":
@@ -219,8 +193,18 @@ func (d *checkDefinition) normalize() (err error) {
 			err = errors.New("field HTTP is not an http or https URL")
 		}
 	}
-	if err = cmp.Or(err, d.Status.validate()); err != nil {
+	if err = cmp.Or(err, d.Status.validate(), d.checkFieldTypes()); err != nil {
 		return fmt.Errorf("check %.80q: %w", d.ID, err)
+	}
+	return nil
+}
+
+// checkFieldTypes refuses a field that has no effect on the type of d.
+func (d *checkDefinition) checkFieldTypes() error {
+	for field, value := range reflect.ValueOf(*d).Fields() {
+		if types, isLimited := field.Tag.Lookup("types"); isLimited && !value.IsZero() && !slices.Contains(strings.Fields(types), d.getType()) {
+			return fmt.Errorf("the field %q is not supported by Septet in a check of type %s", field.Name, d.getType())
+		}
 	}
 	return nil
 }

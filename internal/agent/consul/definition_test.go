@@ -34,6 +34,22 @@ var invalidFields = map[string]string{
 	`"Check": {"HTTP": "file:///", "Interval": 1}`:  "not an http",
 
 	`"Checks": [{"CheckID": "a", "TTL": "1s"}, {"CheckID": "a", "TTL": "2s"}]`: "listed twice",
+
+	`"Weights": {"Passing": 0, "Warning": 0}`:  `"Weights" is not supported`,
+	`"Weights": {"Passing": 1, "Warning": -1}`: `"Weights" is not supported`,
+	`"port": 81`:                                                    `"port" is given twice`,
+	`"ID": "a"}`:                                                    "after top-level value",
+	"\"ID\": \"\xff\"":                                              "not UTF-8",
+	`"Check": {"TTL": "1s", "TTL": "2s"}`:                           `"TTL" is given twice`,
+	`"Check": {"TTL": "1 s"}`:                                       `field "TTL"`,
+	`"Check": {"TTL": "1s", "Method": "POST"}`:                      `"Method" is not supported`,
+	`"Check": {"TTL": "1s", "FailuresBeforeCritical": 2}`:           `"FailuresBeforeCritical" is not supported`,
+	`"Check": {"TTL": "1s", "ServiceID": "other"}`:                  `field ServiceID is "other"`,
+	`"Check": {"TTL": "1s", "ID": "a", "CheckID": "b"}`:             `field CheckID is "b"`,
+	`"Check": {"TCP": "x:1", "Interval": 1, "TLSSkipVerify": true}`: `"TLSSkipVerify" is not supported`,
+	`"Check": {"HTTP": "http://x", "Interval": 1, "Method": "A B"}`: "field Method",
+
+	`"Check": {"TCP": "x:1", "Interval": 1, "FailuresBeforeWarning": 2}`: "field FailuresBeforeWarning is 2",
 }
 
 func TestInvalidFieldIsRefusedByName(t *testing.T) {

@@ -44,7 +44,7 @@ type handler func(http.ResponseWriter, *http.Request) (any, error)
 func NewHandler(token string, registry *Registry, catalog *Catalog) http.Handler {
 	routes := http.NewServeMux()
 	addRoute := func(pattern string, handle handler, parameters ...string) {
-		routes.Handle(pattern, serveCall(handle, append(parameters, "token", "pretty")))
+		routes.Handle(pattern, serveCall(handle, append(parameters, "token", "pretty"), strings.HasSuffix(pattern, "/register") || strings.Contains(pattern, "/update/")))
 	}
 	// Stale and cached allow an answer that is older than any here.
 	readParameters := []string{"index", "wait", "dc", "stale", "cached"}
@@ -75,6 +75,7 @@ func NewHandler(token string, registry *Registry, catalog *Catalog) http.Handler
 			return
 		}
 		request.Body = http.MaxBytesReader(response, request.Body, maxBodyLength)
+		escapeID(request.URL)
 		routes.ServeHTTP(response, request)
 	})
 }
@@ -87,11 +88,21 @@ func getToken(request *http.Request) string {
 	return strings.TrimSpace(cmp.Or(request.URL.Query().Get("token"), request.Header.Get("X-Consul-Token"), bearerToken))
 }
 
-// serveCall refuses any parameter that is not supported.
-func serveCall(handle handler, supported []string) http.HandlerFunc {
+// escapeID makes the ID at the end of a path below /v1/agent one segment. The ServeMux would redirect "a//b" to the ID "a/b".
+func escapeID(target *url.URL) {
+	if segments := strings.SplitAfterN(target.Path, "/", 6); len(segments) == 6 && strings.HasPrefix(target.Path, "/v1/agent/") {
+		target.RawPath = strings.Join(segments[:5], "") + strings.ReplaceAll(url.PathEscape(segments[5]), ".", "%2E")
+	}
+}
+
+// serveCall refuses any parameter that is not supported, and any field in the body unless handle decodes that.
+func serveCall(handle handler, supported []string, decodesBody bool) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		var result any
 		err := checkParameters(request, supported)
+		if err == nil && !decodesBody && request.ContentLength != 0 {
+			err = decodeBody(request, new(struct{}))
+		}
 		if err == nil {
 			result, err = handle(response, request)
 		}
@@ -116,6 +127,9 @@ func checkParameters(request *http.Request, supported []string) error {
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if !slices.Contains(supported, name) {
 			return newStatusError(http.StatusBadRequest, "Septet does not support the parameter %q of this call", name)
+		}
+		if len(parameters[name]) > 1 && name != "tag" {
+			return newStatusError(http.StatusBadRequest, "the parameter %q is given twice", name)
 		}
 	}
 	for _, name := range []string{"X-Consul-Namespace", "X-Consul-Partition"} {

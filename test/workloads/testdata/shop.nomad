@@ -17,6 +17,13 @@ job "shop" {
         timeout  = "1s"
       }
       check {
+        type     = "script"
+        task     = "shop"
+        command  = "/bin/true"
+        interval = "1s"
+        timeout  = "1s"
+      }
+      check {
         type     = "http"
         path     = "/metrics"
         interval = "1s"
