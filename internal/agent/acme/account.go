@@ -82,7 +82,7 @@ func (s *Server) createAccount(r *request) (*response, error) {
 		return nil, err
 	}
 	created := &account{ID: generateID(), PublicKeyInfo: r.publicKeyInfo}
-	if err := b.putAccount(created); err != nil {
+	if err := b.putAccount(r, created); err != nil {
 		return nil, err
 	}
 	s.config.Logger.Info("ACME account created", "instance", b.name.String(), "account", created.ID)
@@ -127,7 +127,7 @@ func updateAccount(r *request) (*response, error) {
 		return r.describeAccount(r.binding, r.account), nil
 	}
 	changed := &account{ID: r.account.ID, PublicKeyInfo: r.publicKeyInfo, IsDeactivated: true}
-	return r.describeAccount(r.binding, changed), r.binding.putAccount(changed)
+	return r.describeAccount(r.binding, changed), r.binding.putAccount(r, changed)
 }
 
 func (s *Server) changeAccountKey(r *request) (*response, error) {
@@ -150,5 +150,5 @@ func (s *Server) changeAccountKey(r *request) (*response, error) {
 		return nil, newProblem(http.StatusConflict, "malformed", "an account has the new key").withHeader("Location", r.formatAccountURL(b, existing))
 	}
 	changed := &account{ID: r.account.ID, PublicKeyInfo: newPublicKeyInfo}
-	return r.describeAccount(r.binding, changed), r.binding.putAccount(changed)
+	return r.describeAccount(r.binding, changed), r.binding.putAccount(r, changed)
 }

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"io/fs"
@@ -118,13 +119,21 @@ func (b *binding) markAccountUsed(used *account) {
 	b.accounts = append(b.listAccountsExcept(used.ID), used)
 }
 
-// putAccount durably adds changed, or replaces the account with its ID.
-func (b *binding) putAccount(changed *account) error {
+// putAccount durably adds changed, or replaces the account with its ID. If the client of r disconnects first, nothing changes.
+func (b *binding) putAccount(r *request, changed *account) error {
+	if !r.holdsDiskGuard {
+		return errDiskRequired
+	}
 	if err := b.chargeChange(); err != nil {
 		return err
 	}
 	accounts := append(b.listAccountsExcept(changed.ID), changed)
-	return b.storeAccounts(accounts[max(0, len(accounts)-maxAccountCount):])
+	accounts = accounts[max(0, len(accounts)-maxAccountCount):]
+	if err := b.diskGuard.runOperation(r.Context(), accountTimeout, b.prepareWrite(accounts), b.prepareWrite(b.accounts)); err != nil {
+		return err
+	}
+	b.accounts, b.hasUnstoredUse = accounts, false
+	return nil
 }
 
 // prepareWrite returns a function that writes the file of accounts and does not need Server.mutex.
@@ -133,11 +142,11 @@ func (b *binding) prepareWrite(accounts []*account) func() error {
 	return func() error { return disk.WriteFile(b.directory, b.getFileName(), data, 0o600) }
 }
 
-func (b *binding) storeAccounts(accounts []*account) error {
-	err := b.diskGuard.runOperation(b.prepareWrite(accounts), b.prepareWrite(b.accounts))
-	if err == nil {
-		b.accounts, b.hasUnstoredUse = accounts, false
-	}
+// storeAccounts writes the present accounts. The caller holds the diskGuard.
+func (b *binding) storeAccounts(ctx context.Context) error {
+	b.hasUnstoredUse = false
+	err := b.diskGuard.runOperation(ctx, maintenanceTimeout, b.prepareWrite(b.accounts), nil)
+	b.hasUnstoredUse = b.hasUnstoredUse || err != nil
 	return err
 }
 

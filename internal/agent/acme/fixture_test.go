@@ -47,6 +47,8 @@ type fixture struct {
 	config fixtureConfig
 	url    string
 	server atomic.Pointer[Server]
+	// requestTimeout, unless 0, ends a request's context as a disconnection does. The client still gets the response.
+	requestTimeout atomic.Int64
 }
 
 type fixtureConfig struct {
@@ -65,7 +67,14 @@ func newFixture(t testing.TB) *fixture {
 	}}
 	f.restartServer()
 	t.Cleanup(f.waitForDiskOperation) // It runs before the removal of the account directory.
-	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) { f.server.Load().ServeHTTP(writer, r) }))
+	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) {
+		if timeout := f.requestTimeout.Load(); timeout != 0 {
+			ctx, cancel := context.WithTimeout(r.Context(), time.Duration(timeout))
+			defer cancel()
+			r = r.WithContext(ctx)
+		}
+		f.server.Load().ServeHTTP(writer, r)
+	}))
 	t.Cleanup(listener.Close)
 	f.url = listener.URL
 	return f
@@ -96,7 +105,7 @@ func (f *fixture) restartServer() {
 
 // waitForDiskOperation returns once an operation that has timed out, if any, and its rollback have ended.
 func (f *fixture) waitForDiskOperation() {
-	for f.server.Load().diskGuard.isOverdue.Load() {
+	for f.server.Load().diskGuard.acquiredAt.Load() != nil {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -113,10 +113,11 @@ func (s *Server) createOrder(r *request) (*response, error) {
 	if err := b.chargeChange(); err != nil {
 		return nil, err
 	}
-	if b.hasUnstoredUse { // The rate limit bounds these writes. A full disk must not stop a renewal.
-		if err := b.storeAccounts(b.accounts); err != nil {
+	if b.hasUnstoredUse && s.diskGuard.acquire(r.Context(), 0) == nil { // The rate limit bounds these writes. A full disk must not stop a renewal.
+		if err := b.storeAccounts(r.Context()); err != nil {
 			s.config.Logger.Warn("cannot record the use of an ACME account", "file", b.getFileName(), "error", err)
 		}
+		s.diskGuard.release()
 	}
 	if len(b.orders) == maxOrderCount {
 		index := slices.IndexFunc(b.orders, func(o *order) bool { return o.status != statusProcessing })

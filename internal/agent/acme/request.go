@@ -47,6 +47,8 @@ type request struct {
 	account *account
 	// accountURL is the account as the request names it.
 	accountURL string
+	// holdsDiskGuard is set when the request is repeated after errDiskRequired.
+	holdsDiskGuard bool
 }
 
 func readMessage(writer http.ResponseWriter, httpRequest *http.Request) (*message, error) {
@@ -133,9 +135,6 @@ func (m *message) verifySignature(publicKeyInfo []byte) (payload []byte, err err
 }
 
 func (s *Server) authenticateRequest(httpRequest *http.Request, m *message) (_ *request, err error) {
-	if !s.nonces.consumeNonce(m.Nonce) {
-		return nil, newProblem(http.StatusBadRequest, "badNonce", "nonce %q is unknown or has been used", m.Nonce)
-	}
 	r := &request{Request: httpRequest, baseURL: getBaseURL(httpRequest), accountURL: m.KeyID}
 	if path := httpRequest.URL.Path; path == newAccountPath || (path == revokeCertificatePath && m.JSONWebKey != nil) {
 		r.payload, r.publicKeyInfo, err = m.verifyEmbeddedKey()

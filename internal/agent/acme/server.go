@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -59,7 +60,8 @@ func FormatKeyID(name schema.InstanceName) string { return name.Instance + "." +
 // NewServer returns a Server that serves no instance before SetBindingKey. Issuances in progress are
 // cancelled when ctx is done.
 func NewServer(ctx context.Context, config Config) *Server {
-	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx, bindings: map[string]*binding{}, diskGuard: diskGuard{logger: config.Logger}}
+	s := &Server{config: config, routes: http.NewServeMux(), lifetime: ctx, bindings: map[string]*binding{}}
+	s.diskGuard = diskGuard{logger: config.Logger, serverMutex: &s.mutex, semaphore: make(chan struct{}, 1)}
 	s.routes.HandleFunc("GET /directory", serveDirectory)
 	s.routes.HandleFunc("GET /new-nonce", serveNonce)
 	for pattern, handle := range map[string]handler{
@@ -85,19 +87,26 @@ func NewServer(ctx context.Context, config Config) *Server {
 
 // SetBindingKey sets the MAC key of an instance, whose key ID is FormatKeyID of name. A nil key ends its service, and an
 // unchanged one keeps its accounts and orders. If the accounts cannot be loaded, the instance is not served until a later call.
+// Calls for one instance must not overlap.
 func (s *Server) SetBindingKey(name schema.InstanceName, key []byte) error {
+	keyID := FormatKeyID(name)
+	s.mutex.Lock()
+	isUnchanged := s.bindings[keyID] != nil && bytes.Equal(s.bindings[keyID].key, key)
+	if !isUnchanged {
+		delete(s.bindings, keyID)
+	}
+	s.mutex.Unlock()
+	if isUnchanged || key == nil {
+		return nil
+	}
+	if err := s.diskGuard.acquire(s.lifetime, maintenanceTimeout); err != nil {
+		return fmt.Errorf("load the accounts: %w", err)
+	}
+	defer s.diskGuard.release()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	keyID := FormatKeyID(name)
-	if b := s.bindings[keyID]; b != nil && bytes.Equal(b.key, key) {
-		return nil
-	}
-	delete(s.bindings, keyID)
-	if key == nil {
-		return nil
-	}
 	var loaded *binding
-	err := s.diskGuard.runOperation(func() (err error) {
+	err := s.diskGuard.runOperation(s.lifetime, maintenanceTimeout, func() (err error) {
 		loaded, err = loadBinding(&s.config, &s.diskGuard, name, key)
 		return err
 	}, nil)
@@ -128,11 +137,17 @@ func (s *Server) RestoreAccountFiles() error {
 	slices.Sort(fileNames)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, b := range s.bindings {
-		if _, isStored := slices.BinarySearch(fileNames, b.getFileName()); !isStored && len(b.accounts) > 0 {
-			if err := b.storeAccounts(b.accounts); err != nil {
-				return fmt.Errorf("store the ACME accounts of %s: %w", b.name, err)
-			}
+	missing := slices.DeleteFunc(slices.Collect(maps.Values(s.bindings)), func(b *binding) bool {
+		_, isStored := slices.BinarySearch(fileNames, b.getFileName())
+		return isStored || len(b.accounts) == 0
+	})
+	if len(missing) == 0 || s.diskGuard.acquire(s.lifetime, 0) != nil { // A later call restores them.
+		return nil
+	}
+	defer s.diskGuard.release()
+	for _, b := range missing {
+		if err := b.storeAccounts(s.lifetime); err != nil {
+			return fmt.Errorf("store the ACME accounts of %s: %w", b.name, err)
 		}
 	}
 	return nil
@@ -190,7 +205,7 @@ type response struct {
 	certificateChain []byte
 }
 
-// A handler serves an authenticated POST. It runs with Server.mutex held.
+// A handler serves an authenticated POST. It runs with Server.mutex held, and changes nothing before it returns errDiskRequired.
 type handler func(*request) (*response, error)
 
 func (s *Server) servePost(writer http.ResponseWriter, httpRequest *http.Request, handle handler) {
@@ -226,13 +241,27 @@ func (s *Server) processPost(writer http.ResponseWriter, httpRequest *http.Reque
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	authenticated, err := s.authenticateRequest(httpRequest, message)
-	if err != nil {
+	if !s.nonces.consumeNonce(message.Nonce) {
+		return nil, newProblem(http.StatusBadRequest, "badNonce", "nonce %q is unknown or has been used", message.Nonce)
+	}
+	runHandler := func(holdsDiskGuard bool) (*response, error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		authenticated, err := s.authenticateRequest(httpRequest, message)
+		if err != nil {
+			return nil, err
+		}
+		authenticated.holdsDiskGuard = holdsDiskGuard
+		return handle(authenticated)
+	}
+	if result, err := runHandler(false); !errors.Is(err, errDiskRequired) {
+		return result, err
+	}
+	if err := s.diskGuard.acquire(httpRequest.Context(), accountTimeout); err != nil {
 		return nil, err
 	}
-	return handle(authenticated)
+	defer s.diskGuard.release()
+	return runHandler(true)
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, contentType string, body any) {

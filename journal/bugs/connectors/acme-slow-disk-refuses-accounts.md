@@ -6,6 +6,7 @@
 
 **Cause.** The write takes 12 s, and `diskGuard` fails it after 10 s and rolls it back.
 
-**Fix.** None yet. The earlier bug was worse: on a frozen volume, certbot's renewal fails at befbca9 and succeeds now.
+**Fix.** The timeout was short because the write held the mutex of all requests. A longer one would have stopped every renewal for that long. A write now holds only the guard,
+and an account change lasts while its client waits, up to 50 s. A handler that needs the guard is run again once it has it, so it decides on the accounts that it then stores.
 
-**Test.** `test/knownbugs/acme-slow-disk-refuses-accounts.py`.
+**Test.** `TestAccountsAreCreatedOnASlowDirectory`. It replaces a script with certbot and strace, which passed after the fix.
