@@ -2,14 +2,12 @@ package state
 
 import (
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/state/registry"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -43,66 +41,60 @@ type DatacenterHosts struct {
 
 func (d *DatacenterHosts) getTotal() int { return d.UpCount + d.DownCount + d.IdleCount }
 
-// SummarizeFleet reads every host and instance record, so it must not run on the event loop.
-func (v *View) SummarizeFleet() *FleetSummary {
+// SummarizeFleet reads every host and instance record, so it must not run on the event loop. GetMaxAge returns a log age
+// that the entry with index does not exceed. An idle log has no later seal, so now decides what is overdue.
+func (v *View) SummarizeFleet(now time.Time, getMaxAge func(index int64) time.Duration) *FleetSummary {
 	summary := &FleetSummary{LogSize: v.logSize, Overdue: []InstanceListing{}}
 	summary.RecordCount = v.records.Count(kindHost.prefix()) + v.records.Count(kindInstance.prefix())
 	var hostScan sync.WaitGroup
 	hostScan.Go(func() { summary.Datacenters = v.countHosts() })
 	defer hostScan.Wait()
-	maxEndAge := v.seal.Age + v.Parameters().CertificateLifetime/4
-	v.records.Subtree(kindInstance.prefix()).VisitValues(func(value []byte) {
-		isLeased, mayBeOverdue := peekInstance(value, maxEndAge)
-		if isLeased {
-			summary.InstanceCount++
+	maxLifetime, isLive, extension := v.Parameters().CertificateLifetime, map[uint32]bool{}, new(instanceExtension)
+	isRegistrantLive := func(lease registrationLease) bool {
+		if _, isKnown := isLive[lease.Index]; !isKnown {
+			incarnation, _ := loadIncarnation(v.records, lease.Index)
+			isLive[lease.Index] = incarnation.Status == registry.Live
 		}
-		if !mayBeOverdue {
+		return isLive[lease.Index]
+	}
+	// lastListed is nil until the list is full.
+	var lastListed *InstanceListing
+	v.visitLeasedInstances(func(e *encodedInstance, value []byte) {
+		summary.InstanceCount++
+		latest := e.latestCertificate
+		expiry := latest.NotAfter.Time()
+		remaining := expiry.Sub(now)
+		if latest.Index == 0 || e.isRevoked || remaining >= maxLifetime/4 {
 			return
 		}
-		if record := decodeRecord[instance](value); v.isOverdue(record) {
-			summary.OverdueCount++
-			if summary.Overdue = append(summary.Overdue, record.makeListing(v.seal.Age)); len(summary.Overdue) == 2*maxOverdueCount {
-				summary.trimOverdue()
-			}
+		// The lease was last extended by the certificate's entry, or by a later Register.
+		if issuanceAge := min(e.leaseEnd-maxLifetime, getMaxAge(latest.Index)); remaining >= max(min(latest.EndAge-issuanceAge, maxLifetime)/4, 0) {
+			return
+		}
+		decodeInto(extension, e.extension)
+		if latest.Index <= extension.ReleaseIndex ||
+			(!extension.Options.Get().IsMonitored || extension.IsHostDown) && !slices.ContainsFunc(extension.Registrations.listElements(), isRegistrantLive) {
+			return
+		}
+		if summary.OverdueCount++; lastListed != nil && compareOverdue(InstanceListing{CertificateExpiry: expiry, CertificateIndex: latest.Index}, *lastListed) > 0 {
+			return
+		}
+		if summary.Overdue = append(summary.Overdue, decodeRecord[instance](value).makeListing(v.seal.Age)); len(summary.Overdue) == 2*maxOverdueCount {
+			summary.trimOverdue()
+			lastListed = &summary.Overdue[maxOverdueCount-1]
 		}
 	})
 	summary.trimOverdue()
 	return summary
 }
 
+func compareOverdue(a, b InstanceListing) int {
+	return cmp.Or(a.CertificateExpiry.Compare(b.CertificateExpiry), cmp.Compare(a.CertificateIndex, b.CertificateIndex))
+}
+
 func (s *FleetSummary) trimOverdue() {
-	slices.SortFunc(s.Overdue, func(a, b InstanceListing) int {
-		return cmp.Or(a.CertificateExpiry.Compare(b.CertificateExpiry), cmp.Compare(a.CertificateIndex, b.CertificateIndex))
-	})
+	slices.SortFunc(s.Overdue, compareOverdue)
 	s.Overdue = s.Overdue[:min(len(s.Overdue), maxOverdueCount)]
-}
-
-// peekInstance reads an encoded instance record without decoding it, which would take most of the time of a scan.
-// MayBeOverdue says that its latest certificate ends before maxEndAge.
-func peekInstance(value []byte, maxEndAge time.Duration) (isLeased, mayBeOverdue bool) {
-	for field := range 4 { // the service, the instance, the host and the address
-		isLeased = isLeased || field == 2 && value[0] > 0
-		value = value[1+int(value[0]):]
-	}
-	const countOffset, certificateLength = 1 + 8 + 8 + 8 + len(trie.Key{}) + 8, 3 * 8
-	count := int(value[countOffset])
-	if !isLeased || count == 0 {
-		return isLeased, false
-	}
-	return true, time.Duration(binary.BigEndian.Uint64(value[countOffset+1+count*certificateLength-8:]))*time.Millisecond < maxEndAge
-}
-
-// isOverdue takes the latest extension of the lease for the certificate's issuance. If a Register has followed that, a certificate counts later.
-func (v *View) isOverdue(record *instance) bool {
-	latest := record.Certificates[len(record.Certificates)-1]
-	lifetime := min(latest.EndAge-record.LeaseEnd, 0) + v.Parameters().CertificateLifetime
-	if record.Revoked || !record.belongsToLease(latest) || latest.EndAge-v.seal.Age >= max(lifetime/4, 0) {
-		return false
-	}
-	return record.Options.Get().IsMonitored && !record.IsHostDown || slices.ContainsFunc(record.Registrations.listElements(), func(lease registrationLease) bool {
-		incarnation, _ := loadIncarnation(v.records, lease.Index)
-		return incarnation.Status == registry.Live
-	})
 }
 
 // countHosts returns the datacenters in the order of their names.

@@ -67,7 +67,11 @@ func (i *instance) Wire(c *wire.Codec) {
 	c.Fixed(i.LatestRequest[:])
 	wire.Int64(c, &i.LatestIndex)
 	wire.List(c, &i.Certificates, certificatesPerPage)
-	wire.Extension(c, &i.instanceExtension, func(c *wire.Codec, e *instanceExtension) {
+	i.instanceExtension.Wire(c)
+}
+
+func (e *instanceExtension) Wire(c *wire.Codec) {
+	wire.Extension(c, e, func(c *wire.Codec, e *instanceExtension) {
 		c.String(&e.LastHost, schema.MaxLabelLength)
 		wire.Int64(c, &e.ReleaseIndex)
 		wire.Optional(c, &e.Options)

@@ -2,24 +2,56 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
+	"time"
 
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
-// ListInstanceNames returns, in no order, the leased instances whose service, host or address is text. An address may lack its
-// port, and then ends with the colon. It reads every instance record, so it must not run on the event loop.
-func (v *View) ListInstanceNames(text string) (names []schema.InstanceName) {
-	substring := []byte(text)
+// An encodedInstance refers to the fields of an encoded instance record. Decoding it would take most of the time of a scan.
+type encodedInstance struct {
+	service, instance, host, address []byte
+	isRevoked                        bool
+	leaseEnd                         time.Duration
+	// latestCertificate is zero if there is none.
+	latestCertificate issuedCertificate
+	extension         []byte
+}
+
+func (e *encodedInstance) parseValue(value []byte) {
+	for _, field := range [...]*[]byte{&e.service, &e.instance, &e.host, &e.address} {
+		*field, value = value[1:1+int(value[0])], value[1+int(value[0]):]
+	}
+	const leaseEndOffset, certificateLength = 1 + 8, 3 * 8
+	const countOffset = leaseEndOffset + 8 + 8 + len(trie.Key{}) + 8
+	readInteger := func(offset int) int64 { return int64(binary.BigEndian.Uint64(value[offset:])) }
+	end := countOffset + 1 + int(value[countOffset])*certificateLength
+	e.isRevoked, e.leaseEnd, e.latestCertificate, e.extension = value[0] != 0, time.Duration(readInteger(leaseEndOffset))*time.Millisecond, issuedCertificate{}, value[end:]
+	if value[countOffset] > 0 {
+		e.latestCertificate = issuedCertificate{readInteger(end - 24), schema.Timestamp(readInteger(end - 16)), time.Duration(readInteger(end-8)) * time.Millisecond}
+	}
+}
+
+// visitLeasedInstances calls visit, which must retain nothing, for each instance that a host holds.
+func (v *View) visitLeasedInstances(visit func(encoded *encodedInstance, value []byte)) {
+	var encoded encodedInstance
 	v.records.Subtree(kindInstance.prefix()).VisitValues(func(value []byte) {
-		if !bytes.Contains(value, substring) { // far cheaper than decoding
-			return
-		}
-		record := decodeRecord[instance](value)
-		if record.Host != "" && (record.Host == text || record.Name.Service == text || schema.MatchesAddress(text, record.Address)) {
-			names = append(names, record.Name)
+		if encoded.parseValue(value); len(encoded.host) > 0 {
+			visit(&encoded, value)
 		}
 	})
-	return names
+}
+
+// VisitInstanceNames calls visit, which must retain nothing, for each leased instance whose service, host or address is text, in
+// no order. An address may lack its port, and then ends with the colon. It reads every instance record, so it must not run on the event loop.
+func (v *View) VisitInstanceNames(text string, visit func(service, instance []byte)) {
+	prefix := []byte(text)
+	v.visitLeasedInstances(func(e *encodedInstance, _ []byte) {
+		if string(e.host) == text || string(e.service) == text || bytes.HasPrefix(e.address, prefix) && schema.MatchesAddress(text, string(e.address)) {
+			visit(e.service, e.instance)
+		}
+	})
 }
 
 // GetEndpoint returns the endpoint of a leased instance, withdrawn or not. It has only the name if the instance has no address.

@@ -1,13 +1,22 @@
 package operations
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
+	"golang.org/x/net/html"
+
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/internal/replica/statuspage"
+	"github.com/lomafreight/septet/internal/testing/sim"
+	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -79,4 +88,48 @@ func TestFleetViewShowsWhyAnInstanceHasNoCertificate(t *testing.T) {
 
 	cluster.KillReplicas(1, 2, 3)
 	requireFragments(t, waitForOutput(t, cluster, "dc1 1 1 0", "fleet", "--timeout", "5s"), "No report from r1, r2, r3")
+}
+
+// The state admits only DNS labels, but a refused request and its cause never reach the state.
+func TestFleetPageKeepsHostileNamesAsTextInChromium(t *testing.T) {
+	t.Parallel()
+	harness.RequirePrograms(t, "chromium")
+	replica := sim.New(sim.Options{Seed: 1}).Replicas[0]
+	replica.Start()
+	node := replica.Node
+	snapshot := &statuspage.Snapshot{Status: node.Status(), Stats: node.Stats(), Chain: node.Chain(), View: node.CommittedView(), Recorder: node.FleetRecorder()}
+	hostileNames := []string{
+		`"><script>console.log(1)</script><img src=x>`, `' onfocus='console.log(2)' autofocus x='`, `</table><meta http-equiv=refresh content="0;url=/search">`,
+		"javascript:console.log(3)", "a&after=z#b", "{{.}}<!--", strings.Repeat("w", 250),
+	}
+	for _, name := range hostileNames {
+		snapshot.Recorder.RecordRefusal(snapshot.WallTime, name, &schema.Issue{Name: schema.InstanceName{Service: name, Instance: name}}, schema.Refuse(schema.Unauthorized, "cause %s", name))
+	}
+	server := httptest.NewServer(statuspage.New(node.Log(), func(context.Context) (*statuspage.Snapshot, error) { return snapshot, nil }))
+	defer server.Close()
+
+	document, _, _ := renderPage(t, "hostile-fleet", server.URL+"/fleet")
+	root, err := html.Parse(strings.NewReader(document))
+	harness.Check(t, err)
+	var texts, queries []string
+	for element := range root.Descendants() {
+		if element.Type == html.TextNode {
+			texts = append(texts, element.Data)
+		}
+		for _, attribute := range element.Attr {
+			if query, isSearch := strings.CutPrefix(attribute.Val, "search?"); isSearch {
+				queries = append(queries, testutil.Must(url.ParseQuery(query)).Get("q"))
+			} else if strings.Contains(attribute.Val, "console.log") || attribute.Val == "x" || attribute.Val == "0;url=/search" {
+				t.Errorf("element %s has the attribute %v", element.Data, attribute)
+			}
+		}
+	}
+	for _, name := range hostileNames {
+		for _, expected := range []string{name, name + "/" + name} {
+			if !slices.Contains(texts, expected) || !slices.Contains(queries, expected) {
+				t.Errorf("no link has %q as its text and its query:\n%s", expected, document)
+			}
+		}
+	}
+	requireFragments(t, extractText(document), "cause "+hostileNames[0], "No relay is registered")
 }

@@ -141,7 +141,8 @@ func TestStatusPageSearchAndEvidence(t *testing.T) {
 		harness.Check(t, err)
 	}
 	waitForText(t, getSearchURL("load"), "next page")
-	firstPage, secondPage := getBody(t, getSearchURL("load")), getBody(t, getSearchURL("load")+"&offset=100")
+	firstPage := getBody(t, getSearchURL("load"))
+	secondPage := getBody(t, base+"/"+html.UnescapeString(regexp.MustCompile(`href="([^"]*)">next page`).FindStringSubmatch(firstPage)[1]))
 	rows := regexp.MustCompile(`<th scope="row"><a href="search\?q=load[^>]*>`)
 	if first, second := rows.FindAllString(firstPage, -1), rows.FindAllString(secondPage, -1); len(first) != 100 || len(second) != 1 || slices.Contains(first, second[0]) {
 		t.Errorf("the pages have the rows %q and %q, expected 100 and then another", first, second)

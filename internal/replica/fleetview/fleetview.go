@@ -78,11 +78,19 @@ type Recorder struct {
 	// load is by relay host, for the window with windowNumber, and previousLoad for the one before.
 	load, previousLoad map[string]relayLoad
 	windowNumber       int64
+	ages               ageHistory
 
 	scanMutex sync.Mutex
 	// summary is nil until the first scan.
 	summary   *state.FleetSummary
 	scannedAt time.Time
+}
+
+// RecordCommit takes each committed head.
+func (r *Recorder) RecordCommit(head *schema.Head) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.ages = r.ages.addSample(ageSample{head.Size, head.Seal.Age})
 }
 
 // RecordRefusal ignores the codes that a correct host meets and overcomes by itself.
@@ -166,8 +174,12 @@ func (r *Recorder) BuildReport(now time.Time, relays []state.RelayListing, insta
 func (r *Recorder) GetSummary(now time.Time, view *state.View) *state.FleetSummary {
 	r.scanMutex.Lock()
 	defer r.scanMutex.Unlock()
-	if r.summary == nil || r.summary.LogSize < view.LogSize() && now.Sub(r.scannedAt).Abs() >= time.Duration(r.summary.RecordCount)*scanPausePerRecord {
-		r.summary, r.scannedAt = view.SummarizeFleet(), now
+	elapsed := now.Sub(r.scannedAt).Abs()
+	if r.summary == nil || (r.summary.LogSize < view.LogSize() || elapsed >= ageResolution) && elapsed >= time.Duration(r.summary.RecordCount)*scanPausePerRecord {
+		r.mutex.Lock()
+		ages := slices.Clone(r.ages)
+		r.mutex.Unlock()
+		r.summary, r.scannedAt = view.SummarizeFleet(now, ages.getMaxAge), now
 	}
 	return r.summary
 }

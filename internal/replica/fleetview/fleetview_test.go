@@ -81,3 +81,23 @@ func TestRelayLoadIsThatOfTheLastWholeWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestAgeHistoryIsBoundedAndNeverBelowTheAgeOfAnEntry(t *testing.T) {
+	t.Parallel()
+	const count, step = 10 * maxAgeSamples, ageResolution / 3
+	var history ageHistory
+	for index := range int64(count) {
+		history = history.addSample(ageSample{index + 1, time.Duration(index) * step})
+	}
+	if len(history) > maxAgeSamples {
+		t.Fatalf("there are %d samples, expected at most %d", len(history), maxAgeSamples)
+	}
+	for index := range int64(count) {
+		if excess := history.getMaxAge(index) - time.Duration(index)*step; excess < 0 || excess >= ageResolution && count-index < maxAgeSamples {
+			t.Fatalf("the bound for entry %d exceeds its age by %v", index, excess)
+		}
+	}
+	if history = history.addSample(ageSample{5, time.Hour}); history.getMaxAge(4) != time.Hour || history.getMaxAge(5) < 1000*time.Hour {
+		t.Errorf("after a recovery to size 5 the samples are %v", history)
+	}
+}

@@ -77,5 +77,6 @@ func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
 	n.names.SetHead(head, n.committer.GetView().Names())
 	n.revocations.SignCommitted()
 	n.frontend.ObserveCommit(head)
+	n.fleet.RecordCommit(head)
 	n.renewer.RequestRun()
 }

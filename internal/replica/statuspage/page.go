@@ -11,7 +11,6 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -69,8 +68,7 @@ func New(log Log, getSnapshot func(context.Context) (*Snapshot, error)) *Page {
 		return buildOverview(snapshot, p.history.listSamples(newSample(snapshot)), !request.URL.Query().Has("paused"))
 	})
 	p.addView("GET /search", "search.html", func(snapshot *Snapshot, request *http.Request) any {
-		offset, _ := strconv.ParseUint(request.URL.Query().Get("offset"), 10, 32) // only the page's own link sets it
-		return runSearch(snapshot, p.log, request.URL.Query().Get("q"), uint32(offset))
+		return runSearch(snapshot, p.log, request.URL.Query().Get("q"), request.URL.Query().Get("after"))
 	})
 	p.addView("GET /fleet", "fleet.html", func(snapshot *Snapshot, _ *http.Request) any { return buildFleet(snapshot) })
 	for _, name := range []string{"style.css", "icon.svg"} {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/names"
@@ -34,9 +33,10 @@ type search struct {
 	IsAddress bool
 	// Entry is set if the query is an index.
 	Entry *entryView
-	// Instances is the page that starts at Offset, of InstanceCount matches.
-	Instances             []instanceRow
-	Offset, InstanceCount int64
+	// Instances is a page of InstanceCount matches. The next page follows Next, unless that is zero.
+	Instances     []instanceRow
+	InstanceCount int64
+	after, Next   schema.InstanceName
 	// Entries holds the matches among the last ScannedCount entries, latest first.
 	Entries      []*entryView
 	ScannedCount int64
@@ -53,9 +53,10 @@ type instanceRow struct {
 // indexPattern matches a query for an index or a serial number, but no name such as "db".
 var indexPattern = regexp.MustCompile(`(?i)^(#?-?[0-9][0-9,]*|(serial=|0x)[0-9a-f]+|[0-9a-f]{2}(:[0-9a-f]{2})+)$`)
 
-// runSearch finds an index, an address or a name. An empty query lists the latest entries.
-func runSearch(snapshot *Snapshot, log Log, query string, offset uint32) *search {
-	s := &search{Snapshot: snapshot, Offset: int64(offset)}
+// runSearch finds an index, an address or a name. An empty query lists the latest entries. The instances follow after, which is SERVICE/INSTANCE or empty.
+func runSearch(snapshot *Snapshot, log Log, query, after string) *search {
+	s := &search{Snapshot: snapshot}
+	s.after.Service, s.after.Instance, _ = strings.Cut(after, "/")
 	if len(query) > maxQueryLength {
 		s.addError("The query has %d bytes, expected at most %d.", len(query), maxQueryLength)
 		return s
@@ -123,43 +124,71 @@ func (s *search) findEntry(log Log, index int64) {
 	}
 }
 
-// findInstances lists one instance, or a page of those of a service, an alias, a member, a host or an address.
-func (s *search) findInstances(name schema.InstanceName) {
-	matches := []schema.InstanceName{name}
-	if name.Instance == "" {
-		matches = s.View.ListInstanceNames(name.Service)
+// A namePage keeps the first matches that follow after, in bounded memory.
+type namePage struct {
+	after     schema.InstanceName
+	endpoints []schema.Endpoint
+	// last is zero until the page is full. No later name is added then.
+	last                   schema.InstanceName
+	matchCount, laterCount int64
+}
+
+func isAfter(service, instance []byte, name schema.InstanceName) bool {
+	return string(service) > name.Service || string(service) == name.Service && string(instance) > name.Instance
+}
+
+// addMatch returns the added endpoint, or nil if the match is on another page.
+func (p *namePage) addMatch(service, instance []byte) *schema.Endpoint {
+	if p.matchCount++; !isAfter(service, instance, p.after) {
+		return nil
 	}
-	// Only the name trie has aliases and members.
-	leaves := map[schema.InstanceName]schema.Endpoint{}
-	if strings.HasPrefix(name.Service, schema.AliasPrefix) || strings.HasSuffix(name.Service, schema.ReplicaSuffix) {
-		for _, value := range s.View.Names().Subtree(nametrie.ServicePrefix(name.Service)).All() {
-			if leaf := new(nametrie.Leaf); wire.Unmarshal(value, leaf) == nil && name.Instance == "" {
-				matches, leaves[leaf.InstanceName] = append(matches, leaf.InstanceName), leaf.Endpoint
-			}
-		}
+	if len(p.endpoints) == 2*maxInstanceRows {
+		p.trimEndpoints()
 	}
-	slices.SortFunc(matches, func(a, b schema.InstanceName) int {
+	if p.laterCount++; p.last.Service != "" && isAfter(service, instance, p.last) {
+		return nil
+	}
+	p.endpoints = append(p.endpoints, schema.Endpoint{InstanceName: schema.InstanceName{Service: string(service), Instance: string(instance)}})
+	return &p.endpoints[len(p.endpoints)-1]
+}
+
+func (p *namePage) trimEndpoints() {
+	slices.SortFunc(p.endpoints, func(a, b schema.Endpoint) int {
 		return cmp.Or(strings.Compare(a.Service, b.Service), strings.Compare(a.Instance, b.Instance))
 	})
-	s.InstanceCount, s.Offset = int64(len(matches)), min(s.Offset, int64(len(matches)))
-	for _, match := range matches[s.Offset:min(s.Offset+maxInstanceRows, s.InstanceCount)] {
-		row := instanceRow{Endpoint: leaves[match]}
+	if p.laterCount > maxInstanceRows {
+		p.endpoints, p.last = p.endpoints[:maxInstanceRows], p.endpoints[maxInstanceRows-1].InstanceName
+	}
+}
+
+// findInstances lists one instance, or a page of those of a service, an alias, a member, a host or an address.
+func (s *search) findInstances(name schema.InstanceName) {
+	page := namePage{after: s.after}
+	switch {
+	case name.Instance != "":
+		page.addMatch([]byte(name.Service), []byte(name.Instance))
+	case strings.HasPrefix(name.Service, schema.AliasPrefix) || strings.HasSuffix(name.Service, schema.ReplicaSuffix): // Only the name trie has these.
+		s.View.Names().Subtree(nametrie.ServicePrefix(name.Service)).VisitValues(func(value []byte) {
+			leaf, _ := nametrie.ParseLeaf(string(value))
+			if added := page.addMatch([]byte(leaf.Service), []byte(leaf.Instance)); added != nil {
+				*added = leaf.Endpoint
+			}
+		})
+	default:
+		s.View.VisitInstanceNames(name.Service, func(service, instance []byte) { page.addMatch(service, instance) })
+	}
+	page.trimEndpoints()
+	s.InstanceCount, s.Next = page.matchCount, page.last
+	for _, endpoint := range page.endpoints {
+		row, match := instanceRow{Endpoint: endpoint}, endpoint.InstanceName
 		if status, found := s.View.FindInstance(match); found {
 			row = instanceRow{Endpoint: s.View.GetEndpoint(match), Host: status.Host, CertificateIndex: status.CertificateIndex}
 			row.Certificate = describeExpiry(status.CertificateExpiry.Time(), s.WallTime)
 		}
-		if row.Service != "" {
+		if row.Host != "" || row.Address != "" {
 			s.Instances = append(s.Instances, row)
 		}
 	}
-}
-
-// GetNextOffset returns the Offset of the next page of instances, or 0 on the last page.
-func (s *search) GetNextOffset() int64 {
-	if next := s.Offset + maxInstanceRows; next < s.InstanceCount {
-		return next
-	}
-	return 0
 }
 
 // isAuthoredBy reports whether the host, operator or member with name has signed the entry's request.

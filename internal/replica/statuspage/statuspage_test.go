@@ -3,8 +3,11 @@ package statuspage
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,7 +76,7 @@ func FuzzSearch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, query string, entry []byte) {
 		log := &repeatingLog{entry: entry}
 		var document strings.Builder
-		if err := templates.ExecuteTemplate(&document, "search.html", runSearch(snapshot, log, query, 0)); err != nil {
+		if err := templates.ExecuteTemplate(&document, "search.html", runSearch(snapshot, log, query, "")); err != nil {
 			t.Fatal(err)
 		}
 		if strings.Contains(document.String(), "<script") || log.readCount > maxScannedCount {
@@ -99,5 +102,26 @@ func TestChartsLeaveGapsAndHistoryIsBounded(t *testing.T) {
 	}
 	if latency.Lines[0].Path != "" {
 		t.Errorf("latency without requests is %q, expected no line", latency.Lines[0].Path)
+	}
+}
+
+func TestPagesHaveEachMatchOnceAndInOrder(t *testing.T) {
+	for _, count := range []int{0, maxInstanceRows, maxInstanceRows + 1, 1234} {
+		var listed []string
+		for page := (namePage{}); ; page = (namePage{after: page.last}) {
+			for _, number := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
+				page.addMatch(fmt.Appendf(nil, "s%02d", number/70), fmt.Appendf(nil, "i%04d", number))
+			}
+			page.trimEndpoints()
+			for _, endpoint := range page.endpoints {
+				listed = append(listed, endpoint.Instance)
+			}
+			if page.last.Service == "" {
+				break
+			}
+		}
+		if len(listed) != count || !slices.IsSorted(listed) || len(slices.Compact(listed)) != count {
+			t.Errorf("the pages of %d matches have %q", count, listed)
+		}
 	}
 }
