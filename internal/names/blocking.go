@@ -29,6 +29,16 @@ func (b *Blocking) Revalidate(record *Record) time.Duration { return b.resolver.
 // Status is Resolver.Status.
 func (b *Blocking) Status() ResolverStatus { return b.resolver.Status() }
 
+// WatchStatus returns a channel that is closed at the next change of Status, other than the decrease of its TTL.
+func (b *Blocking) WatchStatus() <-chan struct{} {
+	for {
+		if changed := b.resolver.viewChange.Load(); changed != nil {
+			return *changed
+		}
+		b.resolver.viewChange.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
 // Resolve returns the answer to query, and waits for a sync if Lookup has none.
 func (b *Blocking) Resolve(ctx context.Context, query Query) (Answer, error) {
 	answer, err := b.Lookup(query)

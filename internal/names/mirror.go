@@ -203,7 +203,7 @@ func (r *Resolver) continueFill(verified *update) {
 func (r *Resolver) setFill(next *fill) {
 	current := *r.view.Load()
 	current.fill, r.refreshAt = next, r.config.Scheduler.Now()
-	r.view.Store(&current)
+	r.storeView(&current)
 }
 
 // handleRejection starts a mirror again if f+1 replicas, and so a correct one, cannot continue it.

@@ -21,7 +21,7 @@ func (r *Resolver) DropHead(isDropped func(*schema.Head) bool) (wasDropped bool)
 		next.fill = next.makeEmptyFill(nil)
 	}
 	next.isHeadDropped, next.deadline = true, 0
-	r.view.Store(&next)
+	r.storeView(&next)
 	if r.exchange != nil {
 		r.failExchange(r.exchange, errHeadDropped)
 	}

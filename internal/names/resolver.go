@@ -76,6 +76,8 @@ type Resolver struct {
 	config ResolverConfig
 	view   atomic.Pointer[view]
 	random *rand.ChaCha8
+	// viewChange, unless nil, is closed when view is replaced.
+	viewChange atomic.Pointer[chan struct{}]
 
 	waiters []waiter
 	watches []*watch
@@ -204,9 +206,16 @@ func (r *Resolver) publishView(u *update) {
 	for _, record := range u.retired {
 		record.current.Store(false)
 	}
-	r.view.Store(u.view)
+	r.storeView(u.view)
 	for _, record := range u.created {
 		record.current.Store(u.view.records[record.query] == record)
+	}
+}
+
+func (r *Resolver) storeView(next *view) {
+	r.view.Store(next)
+	if changed := r.viewChange.Swap(nil); changed != nil {
+		close(*changed)
 	}
 }
 
@@ -214,7 +223,7 @@ func (r *Resolver) publishView(u *update) {
 func (r *Resolver) setRefreshError(err error) {
 	next := *r.view.Load()
 	next.refreshError = err
-	r.view.Store(&next)
+	r.storeView(&next)
 }
 
 // answerWaiters ends the Resolve calls that the last sync has decided. syncError is not nil if it

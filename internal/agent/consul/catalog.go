@@ -21,8 +21,10 @@ const (
 	defaultWait, maxWait = 5 * time.Minute, 10 * time.Minute
 	// readTimeout bounds the wait for the sync that a name needs, and fillTimeout that for a new mirror.
 	readTimeout, fillTimeout = 4 * time.Second, 30 * time.Second
-	// pollInterval bounds the time from a sync until the blocked queries read again.
+	// pollInterval is the time between two looks at a mirror that is being filled.
 	pollInterval = 20 * time.Millisecond
+	// resolverCheckInterval bounds the time until the blocked queries notice that a resolver has started or stopped.
+	resolverCheckInterval = time.Second
 	// idleTimeout is how long the mirror and the last result for a service outlast their last query.
 	idleTimeout = 15 * time.Minute
 )
@@ -75,31 +77,44 @@ type syncState [2]struct {
 	isFresh bool
 }
 
-func (c *Catalog) getSyncState() (state syncState) {
+// getSyncState also returns a function that waits until the state may have changed.
+func (c *Catalog) getSyncState() (state syncState, waitForChange func()) {
+	var changes [len(state)]<-chan struct{}
+	timeout := resolverCheckInterval
 	for index, resolver := range []*names.Blocking{c.GetResolver(), c.list.mirror.Load()} {
-		if resolver != nil {
-			status := resolver.Status()
-			state[index].head, state[index].isFresh = status.Head, status.TTL > 0
+		if resolver == nil {
+			continue
+		}
+		changes[index] = resolver.WatchStatus()
+		status := resolver.Status()
+		state[index].head, state[index].isFresh, timeout = status.Head, status.TTL > 0, min(timeout, cmp.Or(status.TTL, timeout))
+	}
+	return state, func() {
+		select {
+		case <-changes[0]:
+		case <-changes[1]:
+		case <-time.After(timeout):
+		case <-c.lifetime.Done():
 		}
 	}
-	return state
 }
 
-// watchSyncs returns a channel that is closed when a read may have another result. One goroutine polls for all callers.
+// watchSyncs returns a channel that is closed when a read may have another result. One goroutine waits for all callers.
 func (c *Catalog) watchSyncs() <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.synced == nil {
 		c.synced = make(chan struct{})
-		go func(initial syncState) {
-			for c.lifetime.Err() == nil && c.getSyncState() == initial {
-				time.Sleep(pollInterval)
+		initial, waitForChange := c.getSyncState()
+		go func() {
+			for state := initial; state == initial && c.lifetime.Err() == nil; state, waitForChange = c.getSyncState() {
+				waitForChange()
 			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			close(c.synced)
 			c.synced = nil
-		}(c.getSyncState())
+		}()
 	}
 	return c.synced
 }
