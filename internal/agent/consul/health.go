@@ -3,6 +3,7 @@ package consul
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -37,6 +38,23 @@ type healthEntry struct {
 	Checks  [1]checkEntry
 }
 
+// A cachedEntry encodes a healthEntry at most once for each of the two calls, however many queries return it.
+type cachedEntry struct {
+	healthEntry
+	encodeForHealth, encodeForCatalog func() ([]byte, error)
+}
+
+func newCachedEntry(entry healthEntry) cachedEntry {
+	node, service := &entry.Node, &entry.Service
+	return cachedEntry{entry, sync.OnceValues(func() ([]byte, error) { return json.Marshal(&entry) }), sync.OnceValues(func() ([]byte, error) {
+		return json.Marshal(map[string]any{
+			"ID": node.ID, "Node": node.Node, "Address": node.Address, "Datacenter": node.Datacenter, "TaggedAddresses": node.TaggedAddresses, "NodeMeta": node.Meta,
+			"ServiceID": service.ID, "ServiceName": service.Service, "ServiceAddress": service.Address, "ServicePort": service.Port,
+			"ServiceTags": service.Tags, "ServiceMeta": service.Meta, "ServiceWeights": service.Weights,
+		})
+	})}
+}
+
 // A serviceCache holds the last result for one service, so that many blocked queries share the work of each sync.
 type serviceCache struct {
 	// usedAt is guarded by the mutex of the Catalog.
@@ -54,7 +72,7 @@ type serviceCache struct {
 
 // indexedEntries is immutable.
 type indexedEntries struct {
-	entries []healthEntry
+	entries []cachedEntry
 	index   int64
 }
 
@@ -106,7 +124,7 @@ func resolveSections(ctx context.Context, resolver *names.Blocking, service stri
 }
 
 // readService returns the instances of service in datacenter, and their index.
-func (c *Catalog) readService(ctx context.Context, service, datacenter string) ([]healthEntry, int64, error) {
+func (c *Catalog) readService(ctx context.Context, service, datacenter string) ([]cachedEntry, int64, error) {
 	resolver, err := c.chooseResolver()
 	if err != nil {
 		return nil, 0, err
@@ -134,20 +152,20 @@ func (s *serviceCache) update(sections [3][]schema.Endpoint, head *schema.Head) 
 		if err != nil {
 			return err
 		}
-		entries := map[string][]healthEntry{}
+		entries := map[string][]cachedEntry{}
 		for datacenter := range s.byDatacenter {
 			entries[datacenter] = nil
 		}
 		for position, status := range []checkStatus{passing, critical} {
 			for _, endpoint := range sections[position] {
-				entries[endpoint.Datacenter] = append(entries[endpoint.Datacenter], newHealthEntry(endpoint, status, details[endpoint.Instance]))
+				entries[endpoint.Datacenter] = append(entries[endpoint.Datacenter], newCachedEntry(newHealthEntry(endpoint, status, details[endpoint.Instance])))
 			}
 		}
 		for datacenter, list := range entries {
-			slices.SortStableFunc(list, func(a, b healthEntry) int {
+			slices.SortStableFunc(list, func(a, b cachedEntry) int {
 				return cmp.Or(cmp.Compare(a.Node.Node, b.Node.Node), cmp.Compare(a.Service.ID, b.Service.ID))
 			})
-			if !reflect.DeepEqual(list, s.byDatacenter[datacenter].entries) {
+			if !slices.EqualFunc(list, s.byDatacenter[datacenter].entries, func(a, b cachedEntry) bool { return reflect.DeepEqual(a.healthEntry, b.healthEntry) }) {
 				s.byDatacenter[datacenter] = indexedEntries{list, head.Size}
 			}
 		}
@@ -173,41 +191,40 @@ func newHealthEntry(endpoint schema.Endpoint, status checkStatus, details *namet
 }
 
 // selectEntries serves a query for the instances that have every tag of request.
-func (c *Catalog) selectEntries(response http.ResponseWriter, request *http.Request) ([]healthEntry, error) {
+func (c *Catalog) selectEntries(response http.ResponseWriter, request *http.Request, encodeEntry func(*cachedEntry) ([]byte, error)) (encodedArray, error) {
 	service, datacenter := config.NormalizeName(request.PathValue("name")), c.getDatacenter(request)
 	isPassingOnly, err := isFlagSet(request, "passing")
 	if err = cmp.Or(err, markBadRequest(schema.ValidateService(service))); err != nil {
 		return nil, err
 	}
-	entries, err := serveBlockingQuery(c, response, request, func(ctx context.Context) ([]healthEntry, int64, error) {
+	entries, err := serveBlockingQuery(c, response, request, func(ctx context.Context) ([]cachedEntry, int64, error) {
 		return c.readService(ctx, service, datacenter)
 	})
-	selected, tags := []healthEntry{}, request.URL.Query()["tag"]
-	for _, entry := range entries {
+	if err != nil {
+		return nil, err
+	}
+	selected, tags := make([]json.RawMessage, 0, len(entries)), request.URL.Query()["tag"]
+	for index := range entries {
+		entry := &entries[index]
 		lacksTag := func(tag string) bool {
 			return tag != "" && !slices.ContainsFunc(entry.Service.Tags, func(held string) bool { return strings.EqualFold(held, tag) })
 		}
-		if (!isPassingOnly || entry.Checks[0].Status == passing) && !slices.ContainsFunc(tags, lacksTag) {
-			selected = append(selected, entry)
+		if isPassingOnly && entry.Checks[0].Status != passing || slices.ContainsFunc(tags, lacksTag) {
+			continue
 		}
+		encoded, err := encodeEntry(entry)
+		if err != nil {
+			return nil, err
+		}
+		selected = append(selected, encoded)
 	}
-	return selected, err
+	return selected, nil
 }
 
 func (c *Catalog) listHealthEntries(response http.ResponseWriter, request *http.Request) (any, error) {
-	return c.selectEntries(response, request)
+	return c.selectEntries(response, request, func(entry *cachedEntry) ([]byte, error) { return entry.encodeForHealth() })
 }
 
 func (c *Catalog) listCatalogEntries(response http.ResponseWriter, request *http.Request) (any, error) {
-	entries, err := c.selectEntries(response, request)
-	flattened := []map[string]any{}
-	for _, entry := range entries {
-		node, service := entry.Node, entry.Service
-		flattened = append(flattened, map[string]any{
-			"ID": node.ID, "Node": node.Node, "Address": node.Address, "Datacenter": node.Datacenter, "TaggedAddresses": node.TaggedAddresses, "NodeMeta": node.Meta,
-			"ServiceID": service.ID, "ServiceName": service.Service, "ServiceAddress": service.Address, "ServicePort": service.Port,
-			"ServiceTags": service.Tags, "ServiceMeta": service.Meta, "ServiceWeights": service.Weights,
-		})
-	}
-	return flattened, err
+	return c.selectEntries(response, request, func(entry *cachedEntry) ([]byte, error) { return entry.encodeForCatalog() })
 }

@@ -6,6 +6,7 @@
 package consul
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -18,6 +19,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/lomafreight/septet/internal/host/submit"
 )
@@ -109,14 +111,43 @@ func serveCall(handle handler, supported []string, decodesBody bool) http.Handle
 		if err != nil {
 			http.Error(response, err.Error(), classifyError(err))
 		} else if result != nil {
-			response.Header().Set("Content-Type", "application/json")
-			encoder := json.NewEncoder(response)
-			if request.URL.Query().Has("pretty") {
-				encoder.SetIndent("", "    ")
-			}
-			_ = encoder.Encode(result) // It fails only if the caller has disconnected.
+			writeJSON(response, result, request.URL.Query().Has("pretty"))
 		}
 	}
+}
+
+// An encodedArray has elements that json.Marshal has returned.
+type encodedArray []json.RawMessage
+
+var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// writeJSON sends the body with its length. It copies an encodedArray, which an Encoder would parse again.
+func writeJSON(response http.ResponseWriter, result any, isIndented bool) {
+	body := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(body)
+	body.Reset()
+	if elements, isEncoded := result.(encodedArray); isEncoded && !isIndented {
+		body.WriteByte('[')
+		for index, element := range elements {
+			if index > 0 {
+				body.WriteByte(',')
+			}
+			body.Write(element)
+		}
+		body.WriteString("]\n")
+	} else {
+		encoder := json.NewEncoder(body)
+		if isIndented {
+			encoder.SetIndent("", "    ")
+		}
+		if err := encoder.Encode(result); err != nil {
+			http.Error(response, err.Error(), http.StatusInternalServerError)
+			return
+		}
+	}
+	response.Header().Set("Content-Type", "application/json")
+	response.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	_, _ = response.Write(body.Bytes()) // It fails only if the caller has disconnected.
 }
 
 func checkParameters(request *http.Request, supported []string) error {
