@@ -76,6 +76,7 @@ func startCluster(t *testing.T, options devcluster.Options, apiServerFlags ...st
 	c.kubernetes = kubernetes.NewForConfigOrDie(c.loadKubeconfig("admin"))
 	c.waitForCommand("kubectl get --raw /readyz")
 	c.apis = testutil.Must(objects.DiscoverAPIs(c.kubernetes))
+	t.Log("the API server has", c.apis)
 	return c
 }
 
