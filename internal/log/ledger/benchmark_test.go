@@ -14,7 +14,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-var instanceCountFlag = flag.Int("instances", 160_000, "number of instances in BenchmarkOpenInsideABurst")
+var instanceCountFlag = flag.Int("instances", 160_000, "number of instances in BenchmarkOpenInsideABurst and BenchmarkStorm")
 
 // issueCertificates adds full batches for the first instanceCount instances, and replays them. Only
 // one request of a batch is signed, since replay checks no signature.
