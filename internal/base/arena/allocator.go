@@ -39,7 +39,7 @@ func (a *Allocator) allocate(class, length int) Ref {
 		if word := &c.page.free[c.wordIndex]; *word != 0 {
 			line := 64*c.wordIndex + bits.TrailingZeros64(*word)
 			*word &= *word - 1
-			return Ref(c.page.number<<offsetBits | sizeClasses[class].getSlotOffset(line)/unitLength)
+			return sizeClasses[class].makeRef(c.page.number, line)
 		}
 	}
 }

@@ -100,11 +100,17 @@ func (h *heap) collect(isExact bool) {
 type marking struct {
 	// candidates are the pages that had nodes and no owner at the start.
 	candidates []*page
-	// These are indexed by page number. A slot of a candidate is marked if it is reachable or was free at the start.
+	// marks is indexed by page number. A slot of a candidate is marked if it is reachable or was free at the start.
 	marks       []bitmap
-	hasBranches []bool
-	// stack has the marked branch nodes whose children have yet to be marked.
-	stack []Ref
+	branchPages []branchPage
+	loaded      [linesPerPage]Children
+}
+
+// A branchPage has a bit in scanned for each marked slot whose children are marked too, or that was free.
+type branchPage struct {
+	number  uint32
+	class   *sizeClass
+	scanned bitmap
 }
 
 func (h *heap) startMarking() *marking {
@@ -116,52 +122,67 @@ func (h *heap) startMarking() *marking {
 	h.mutex.Unlock()
 	earlier = slices.DeleteFunc(earlier, func(r root) bool { return r.pin.Value() == nil })
 	const sparePageCount = 2 * maxRegionPages
-	m := &marking{candidates: make([]*page, 0, pageCount), marks: make([]bitmap, 0, pageCount+sparePageCount)}
+	m := &marking{candidates: make([]*page, 0, pageCount), marks: make([]bitmap, 0, pageCount+sparePageCount), branchPages: make([]branchPage, 0, pageCount)}
 
 	h.mutex.Lock()
 	h.roots, h.allocatedLength, h.nextCheckLength = append(earlier, h.roots...), 0, 0
 	roots := h.roots
-	m.marks, m.hasBranches = slices.Grow(m.marks, len(h.pages))[:len(h.pages)], make([]bool, len(h.pages))
+	m.marks = slices.Grow(m.marks, len(h.pages))[:len(h.pages)]
 	for number, p := range h.pages {
 		if p == nil || p.isEmpty {
 			continue
 		}
-		m.hasBranches[number] = p.class < firstDataClass
 		if !p.isOwned {
 			m.candidates, m.marks[number] = append(m.candidates, p), p.free
+		}
+		if p.class < firstDataClass {
+			m.branchPages = append(m.branchPages, branchPage{p.number, &sizeClasses[p.class], m.marks[number]})
 		}
 	}
 	h.mutex.Unlock()
 	for _, r := range roots {
-		m.markNode(r.ref)
+		markNode(m.marks, r.ref)
 	}
 	return m
 }
 
-func (m *marking) markNode(ref Ref) {
-	number, line := ref>>offsetBits, ref%(1<<offsetBits)/unitsPerLine
-	if word := &m.marks[number][line/64]; *word>>(line%64)&1 == 0 {
-		*word |= 1 << (line % 64)
-		if m.hasBranches[number] {
-			m.stack = append(m.stack, ref)
+func markNode(marks []bitmap, ref Ref) {
+	line := ref % (1 << offsetBits) / unitsPerLine
+	marks[ref>>offsetBits][line/64] |= 1 << (line % 64)
+}
+
+// markAll passes over the pages until no marked branch node is left to scan, which takes at most one pass for each level
+// of the highest tree. Unlike a search, a pass reads memory in the order of its addresses. It reads no data node.
+func (m *marking) markAll() {
+	for isComplete := false; !isComplete; {
+		isComplete = true
+		for i := range m.branchPages {
+			for p := &m.branchPages[i]; p.scanned != m.marks[p.number]; {
+				m.scanPage(p)
+				isComplete = false
+			}
 		}
 	}
 }
 
-// markAll loads several branch nodes before it uses any, so that their cache misses overlap. It reads no data node.
-func (m *marking) markAll() {
-	var loaded [64]Children
-	for len(m.stack) > 0 {
-		start := max(0, len(m.stack)-len(loaded))
-		count := len(m.stack) - start
-		for i, ref := range m.stack[start:] {
-			loaded[i] = *(*Children)(ref.GetPointer())
+// scanPage loads all pending nodes before it uses any, so that their cache misses overlap. The loads have their own loop:
+// on amd64, TrailingZeros64 depends on the old value of its result's register, which made each wait for the last.
+func (m *marking) scanPage(p *branchPage) {
+	marks, count := m.marks, 0
+	for i, marked := range &marks[p.number] {
+		for pending := marked &^ p.scanned[i]; pending != 0; pending &= pending - 1 {
+			m.loaded[count][0] = p.class.makeRef(p.number, 64*i+bits.TrailingZeros64(pending))
+			count++
 		}
-		m.stack = m.stack[:start]
-		for _, children := range loaded[:count] {
-			m.markNode(children[0])
-			m.markNode(children[1])
-		}
+		p.scanned[i] = marked
+	}
+	loaded := m.loaded[:count]
+	for i := range loaded {
+		loaded[i] = *(*Children)(loaded[i][0].GetPointer())
+	}
+	for _, children := range loaded {
+		markNode(marks, children[0])
+		markNode(marks, children[1])
 	}
 }
 
@@ -177,7 +198,7 @@ func (m *marking) poisonGarbage() {
 	for _, p := range m.candidates {
 		for i, word := range m.findGarbage(p) {
 			for ; word != 0; word &= word - 1 {
-				offset := sizeClasses[p.class].getSlotOffset(64*i + bits.TrailingZeros64(word))
+				offset := int(sizeClasses[p.class].offsets[64*i+bits.TrailingZeros64(word)]) * unitLength
 				copy(p.memory[offset:][:p.getSlotLength()], poison)
 			}
 		}

@@ -11,9 +11,10 @@ import (
 const (
 	lineLength   = 64
 	unitsPerLine = lineLength / unitLength
+	linesPerPage = pageLength / lineLength
 )
 
-type bitmap [pageLength / lineLength / 64]uint64
+type bitmap [linesPerPage / 64]uint64
 
 func (b *bitmap) countBits() (count int) {
 	for _, word := range b {
@@ -41,9 +42,12 @@ const (
 type sizeClass struct {
 	slotLength, slotCount int
 	slots                 bitmap
+	// offsets has the offset of the slot that starts in each line, in units.
+	offsets [linesPerPage]uint16
 }
 
-var sizeClasses = func() (classes [classCount]sizeClass) {
+var sizeClasses = func() *[classCount]sizeClass {
+	classes := new([classCount]sizeClass)
 	classes[0].slotLength, classes[1].slotLength, classes[largeClass].slotLength = ShortBranchLength, LongBranchLength, pageLength
 	for length := lineLength; length <= maxSlotLength; length += unitLength {
 		classes[findDataClass(length)].slotLength = length
@@ -54,6 +58,7 @@ var sizeClasses = func() (classes [classCount]sizeClass) {
 		for slot := range class.slotCount {
 			line := slot * class.slotLength / lineLength
 			class.slots[line/64] |= 1 << (line % 64)
+			class.offsets[line] = uint16(slot * class.slotLength / unitLength)
 		}
 	}
 	return classes
@@ -71,10 +76,9 @@ func findDataClass(length int) int {
 	}
 }
 
-// getSlotOffset returns the offset in bytes of the slot that starts in line.
-func (c *sizeClass) getSlotOffset(line int) uint32 {
-	length := uint32(c.slotLength)
-	return (uint32(line)*lineLength + length - 1) / length * length
+// makeRef returns the slot that starts in a line of the page with number.
+func (c *sizeClass) makeRef(number uint32, line int) Ref {
+	return Ref(number<<offsetBits | uint32(c.offsets[line%linesPerPage]))
 }
 
 type page struct {
