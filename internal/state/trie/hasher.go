@@ -47,7 +47,7 @@ type hasher struct {
 }
 
 // The inputs of hashGroupSize nodes fit in the first-level cache, and maxPendingNodes with their children in the second.
-const hashGroupSize, maxPendingNodes = 64, 4096
+const hashGroupSize, maxPendingNodes = 64, 768
 
 // addNode takes the highest result of addNode for a child of n, or 0 if there is none. It returns the height of n.
 func (h *hasher) addNode(n *header, childHeight int) int {
