@@ -32,7 +32,7 @@ func compareUpdates(a, b sortedUpdate) int {
 }
 
 // A goroutine merges at least minTaskUpdates, and one Apply has about maxTaskCount at most.
-const minTaskUpdates, maxTaskCount = 96, 16
+const minTaskUpdates, maxTaskCount = 512, 16
 
 // Apply returns t with the updates, whose keys must be distinct. It neither modifies nor retains them.
 // Each changed node is copied and hashed once, on several goroutines if there are many updates.
