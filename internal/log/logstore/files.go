@@ -27,10 +27,8 @@ const (
 
 // The codecs are shared by all stores, and start no goroutine for whole-buffer calls.
 var (
-	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-		// The default level has a table of 1 MB, which misses the cache in a storm. See journal/log-compression-level.md.
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
-	})
+	// One Encoder with concurrency would rotate through its tables, and find each out of the cache.
+	encoders   sync.Pool
 	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 		return zstd.NewReader(nil, zstd.WithDecoderConcurrency(16), zstd.WithDecoderMaxMemory(MaxBundleLength))
 	})
@@ -44,6 +42,8 @@ type tileFiles struct {
 	// segment is the only segment with unsynced writes, or nil.
 	segment       disk.File
 	segmentNumber int64
+	// frame is the buffer of writeBundle.
+	frame []byte
 }
 
 func openTileFiles(directory disk.FS) (*tileFiles, error) {
@@ -138,20 +138,26 @@ func readFrame(segment disk.Reader, number int64) ([]byte, int64, error) {
 	return frame, int64(offset), err
 }
 
-func compressBundle(data []byte) ([]byte, error) {
-	encoder, err := getEncoder()
-	if err != nil {
-		return nil, err
+// appendCompressed appends the frame of a bundle to output.
+func appendCompressed(output, data []byte) (frame []byte, err error) {
+	encoder, isPooled := encoders.Get().(*zstd.Encoder)
+	if !isPooled {
+		// What an entry does not repeat is keys, signatures and hashes. See journal/log-compression-level.md.
+		encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithNoEntropyCompression(true),
+			zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
+		if err != nil {
+			return nil, err
+		}
 	}
-	return encoder.EncodeAll(data, nil), nil
+	defer encoders.Put(encoder)
+	return encoder.EncodeAll(data, output), nil
 }
 
-func (f *tileFiles) writeBundle(number int64, data []byte) error {
-	frame, err := compressBundle(data)
-	if err != nil {
+func (f *tileFiles) writeBundle(number int64, data []byte) (err error) {
+	if f.frame, err = appendCompressed(f.frame[:0], data); err != nil {
 		return err
 	}
-	return f.writeFrame(number, frame)
+	return f.writeFrame(number, f.frame)
 }
 
 // writeFrame appends a compressed bundle to its segment and points its slot at it. If the segment

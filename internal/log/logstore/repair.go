@@ -135,7 +135,7 @@ func (s *Store) verifyTile(tile TileData) (*verifiedTile, error) {
 	if tile.L != BundleLevel {
 		return &verifiedTile{Tile: tile.Tile, nodes: nodes}, nil
 	}
-	frame, err := compressBundle(tile.Data)
+	frame, err := appendCompressed(nil, tile.Data)
 	return &verifiedTile{Tile: tile.Tile, frame: frame}, err
 }
 
