@@ -147,6 +147,9 @@ func (l *Log) Append(records ...[]byte) error {
 	l.size += int64(len(l.buffer))
 	if l.size+frameHeaderLength > l.allocatedSize {
 		padding := min(max(l.size, minPreallocation), maxPreallocation)
+		if len(l.buffer) > maxPreallocation/2 { // hardly another such group would fit, so every byte would be written twice
+			padding = frameHeaderLength
+		}
 		l.buffer = append(l.buffer, make([]byte, padding)...)
 		l.allocatedSize = l.size + padding
 	}

@@ -141,7 +141,7 @@ func (s *Store) writeTiles(flushed *window) error {
 		for number := findEdgeTile(level, s.checkpointSize.Load()).N; number < end; number++ {
 			var err error
 			if level == BundleLevel {
-				err = s.files.writeBundle(number, EncodeBundle(flushed.bundles.getTile(number)[:]))
+				err = s.files.writeBundle(number, flushed.getBundleData(number, TileWidth))
 				pause()
 			} else {
 				err = s.files.writeHashTile(makeFullTile(level, number), flushed.levels[level].getTile(number))

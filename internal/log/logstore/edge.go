@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -77,7 +76,7 @@ func (e *edge) verify(tree tlog.Tree) (*window, error) {
 		return nil, fmt.Errorf("root is %v, expected %v", w.tree.Hash, tree.Hash)
 	}
 	tile := findEdgeTile(BundleLevel, tree.N)
-	entries, err := parseBundle(slices.Clone(e.bundle), tile.W)
+	entries, err := parseBundle(e.bundle, tile.W)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +84,12 @@ func (e *edge) verify(tree tlog.Tree) (*window, error) {
 		return nil, fmt.Errorf("%s does not match its hashes", describeTile(tile))
 	}
 	if tile.W > 0 {
-		w.bundles = row[bundle]{tile.N, []*bundle{entries}}
+		packed := new(packedBundle)
+		for i, entry := range entries[:tile.W] {
+			w.edgeEntries = appendBundleEntry(w.edgeEntries, entry)
+			packed.offsets[i+1] = uint32(len(w.edgeEntries))
+		}
+		w.bundles = row[packedBundle]{tile.N, []*packedBundle{packed}}
 	}
 	return w, nil
 }

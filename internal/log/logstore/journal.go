@@ -12,6 +12,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/wal"
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 )
 
 // The journal is a sequence of numbered write-ahead logs. A record is an entry's index and the entry.
@@ -21,6 +22,8 @@ const (
 
 	// maxPendingBytes bounds memory and replay time when Maintain falls behind.
 	maxPendingBytes = 128 << 20
+	// maxRetainedRecordBytes keeps a rare long append from pinning its buffer.
+	maxRetainedRecordBytes = 4 << 20
 )
 
 // Append adds entries and returns the new tree. The call is atomic across a crash, and costs one
@@ -37,20 +40,37 @@ func (s *Store) Append(entries [][]byte) (tlog.Tree, error) {
 	if err := errors.Join(s.CheckWritable(), checkEntries(next.tree.N, entries)); err != nil {
 		return tlog.Tree{}, err
 	}
-	records := make([][]byte, len(entries))
+	s.records.Reset()
 	for i, entry := range entries {
-		record := binary.BigEndian.AppendUint64(make([]byte, 0, indexLength+len(entry)), uint64(next.tree.N)+uint64(i))
-		records[i] = append(record, entry...)
+		s.records.Bytes = append(binary.BigEndian.AppendUint64(s.records.Bytes, uint64(next.tree.N)+uint64(i)), entry...)
+		s.records.EndMessage()
+	}
+	records := s.records.ListMessages()
+	if len(s.records.Bytes) > maxRetainedRecordBytes {
+		s.records = batchhash.Buffer{}
 	}
 	if err := s.journal.Append(records...); err != nil {
 		return tlog.Tree{}, s.recordFailure(err)
 	}
-	for _, record := range records {
-		next.addEntry(record[indexLength:])
-	}
+	next.addRecords(records)
 	next.updateRoot()
 	s.window.Store(&next)
 	return next.tree, nil
+}
+
+// addRecords adds the entries of records to an unpublished window. It overwrites records and their indexes.
+func (w *window) addRecords(records [][]byte) {
+	var hashes [64]tlog.Hash
+	for group := range slices.Chunk(records, len(hashes)) {
+		for i, record := range group {
+			group[i] = record[indexLength-1:]
+			group[i][0] = 0 // the prefix of a leaf in RFC 6962
+		}
+		batchhash.Sum256(hashes[:], group)
+		for i, leaf := range group {
+			w.addEntry(leaf[1:], hashes[i])
+		}
+	}
 }
 
 // PreviewAppend returns the tree that Append would return now, and changes nothing.
@@ -62,7 +82,7 @@ func (s *Store) PreviewAppend(entries [][]byte) (tlog.Tree, error) {
 		return tlog.Tree{}, err
 	}
 	for _, entry := range entries {
-		forked.addEntry(entry)
+		forked.addHash(tlog.RecordHash(entry))
 	}
 	forked.updateRoot()
 	return forked.tree, nil
@@ -145,7 +165,7 @@ func replayJournal(directory disk.FS, number uint64, current *window) (*wal.Log,
 		if len(record) < indexLength || len(record) > indexLength+MaxEntryLength || binary.BigEndian.Uint64(record) != uint64(current.tree.N) {
 			return nil, errors.Join(fmt.Errorf("%w: %s lacks entry %d", ErrCorrupt, name, current.tree.N), journal.Close())
 		}
-		current.addEntry(record[indexLength:])
+		current.addEntry(record[indexLength:], tlog.RecordHash(record[indexLength:]))
 	}
 	return journal, err
 }

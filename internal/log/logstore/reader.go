@@ -144,8 +144,8 @@ func (r *reader) readEntries(number int64, start, end int) ([][]byte, error) {
 	if number < r.store.missing.getFirstBundle() {
 		return nil, &TileError{makeFullTile(BundleLevel, number), ErrPruned}
 	}
-	if entries := r.window.bundles.getTile(number); entries != nil {
-		return entries[start:end], nil
+	if entries := r.window.getEntries(number, start, end); entries != nil {
+		return entries, nil
 	}
 	return r.loadEntries(number, start, end)
 }

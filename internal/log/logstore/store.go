@@ -28,6 +28,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wal"
+	"github.com/lomafreight/septet/internal/crypto/batchhash"
 )
 
 // Dimensions and limits of the log.
@@ -67,6 +68,8 @@ type Store struct {
 	// appendMutex guards the journal and serializes changes of window.
 	appendMutex sync.Mutex
 	journal     *wal.Log
+	// records is the buffer of Append.
+	records batchhash.Buffer
 }
 
 // Open opens the log in directory, which holds nothing else, or creates an empty log. Its cost

@@ -77,9 +77,13 @@ func EncodeBundle(entries [][]byte) []byte {
 	}
 	data := make([]byte, 0, length)
 	for _, entry := range entries {
-		data = append(binary.BigEndian.AppendUint16(data, uint16(len(entry))), entry...)
+		data = appendBundleEntry(data, entry)
 	}
 	return data
+}
+
+func appendBundleEntry(data, entry []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(data, uint16(len(entry))), entry...)
 }
 
 // parseBundle decodes a C2SP entry bundle. The entries alias data.

@@ -17,9 +17,19 @@ const retainedCount = 1 << 16
 type window struct {
 	tree    tlog.Tree
 	levels  [levelCount]row[hashTile]
-	bundles row[bundle]
+	bundles row[packedBundle]
+	// edgeEntries is the data of the last of bundles.
+	edgeEntries []byte
 	// pendingBytes approximates the memory taken by the entries since the last checkpoint.
 	pendingBytes int64
+}
+
+// A packedBundle is a bundle without a pointer to each entry, which Go's collector would follow.
+type packedBundle struct {
+	// data is the C2SP encoding. It is set when the next bundle starts.
+	data []byte
+	// offsets has the start of each entry's length in data, and the end of the last entry.
+	offsets [TileWidth + 1]uint32
 }
 
 // A row holds the last tiles of a level.
@@ -59,22 +69,60 @@ func (r *row[T]) copyLastTile() row[T] {
 	return row[T]{r.firstNumber + int64(len(r.tiles)) - 1, []*T{&last}}
 }
 
-// fork returns a window to which entries can be added without affecting the successors of w.
+// fork returns a window without entries, to which hashes can be added without affecting the successors of w.
 func (w *window) fork() *window {
-	forked := &window{tree: w.tree, bundles: w.bundles.copyLastTile()}
+	forked := &window{tree: w.tree}
 	for level := range w.levels {
 		forked.levels[level] = w.levels[level].copyLastTile()
 	}
 	return forked
 }
 
-// addEntry extends an unpublished window. The root is stale until updateRoot.
-func (w *window) addEntry(entry []byte) {
+// getBundleData returns the encoding of the first width entries of a bundle, or nil if that is only in a file.
+func (w *window) getBundleData(number int64, width int) []byte {
+	packed, data := w.bundles.getTile(number), w.edgeEntries
+	if packed == nil {
+		return nil
+	}
+	if number < findEdgeTile(BundleLevel, w.tree.N).N {
+		data = packed.data
+	}
+	return data[:packed.offsets[width]:packed.offsets[width]]
+}
+
+// getEntries returns the entries in [start, end) of a bundle, or nil if that is only in a file.
+func (w *window) getEntries(number int64, start, end int) [][]byte {
+	data := w.getBundleData(number, end)
+	if data == nil {
+		return nil
+	}
+	entries, offsets := make([][]byte, end-start), w.bundles.getTile(number).offsets[start:end+1]
+	for i := range entries {
+		entries[i] = data[offsets[i]+2 : offsets[i+1] : offsets[i+1]]
+	}
+	return entries
+}
+
+// addEntry extends an unpublished window by a copy of entry, whose leaf hash is hash. The root is stale until updateRoot.
+func (w *window) addEntry(entry []byte, hash tlog.Hash) {
+	position := w.tree.N
+	if position%TileWidth == 0 && position > 0 {
+		w.bundles.tiles[len(w.bundles.tiles)-1].data = w.edgeEntries
+		w.edgeEntries = make([]byte, 0, min(len(w.edgeEntries)+len(w.edgeEntries)/16, maxReservedBundleLength))
+	}
+	w.edgeEntries = appendBundleEntry(w.edgeEntries, entry)
+	w.bundles.getOrAddTile(position).offsets[position%TileWidth+1] = uint32(len(w.edgeEntries))
+	w.pendingBytes += int64(len(entry)) + 3*tlog.HashSize
+	w.addHash(hash)
+}
+
+// A new bundle reserves a little more than the length of the last, up to maxReservedBundleLength.
+const maxReservedBundleLength = 256 << 10
+
+// addHash is addEntry without the entry.
+func (w *window) addHash(hash tlog.Hash) {
 	position := w.tree.N
 	w.tree.N++
-	w.pendingBytes += int64(len(entry)) + 3*tlog.HashSize
-	w.bundles.getOrAddTile(position)[position%TileWidth] = entry
-	hash := tlog.RecordHash(entry)
 	for level := 0; ; level++ {
 		tile := w.levels[level].getOrAddTile(position)
 		tile.setHash(int(position%TileWidth), hash)
