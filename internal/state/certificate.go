@@ -33,9 +33,6 @@ func (t *transaction) appendCertificate(request *VerifiedRequest, outcome *Outco
 		t.entries = append(t.entries, l.encoded)
 		return
 	}
-	if t.pendingCertificates == nil {
-		t.pendingCertificates = make([]pendingCertificate, 0, len(t.outcomes))
-	}
 	t.entries, t.pendingCertificates = append(t.entries, nil), append(t.pendingCertificates, pendingCertificate{request.Request, outcome, issuance, t.terms})
 }
 

@@ -126,6 +126,7 @@ func (m *Machine) dropSealedBatches() *View {
 		if sealed == nil {
 			return m.recent[len(m.recent)-1].view
 		}
+		m.recent[0].releaseBuffers()
 		m.mergedRecords, m.recent = sealed.records, slices.Delete(m.recent, 0, 1)
 	}
 	m.mergedRecords = m.view.records // no Seal is running
@@ -134,7 +135,7 @@ func (m *Machine) dropSealedBatches() *View {
 
 // runTransaction calls run, for about requestCount requests. The caller must then commit the batch or roll back the indexes.
 func (m *Machine) runTransaction(requestCount int, run func(*transaction)) *UnsealedBatch {
-	base, batch := m.dropSealedBatches(), new(UnsealedBatch)
+	base, batch := m.dropSealedBatches(), newUnsealedBatch()
 	batch.recordUpdates.grow(2 * requestCount)
 	records := &overlay{base: m.mergedRecords}
 	for _, earlier := range m.recent {
@@ -142,6 +143,7 @@ func (m *Machine) runTransaction(requestCount int, run func(*transaction)) *Unse
 	}
 	records.layers = append(records.layers, &batch.recordUpdates)
 	batch.transaction = newTransaction(base, m.indexes, m.indexes.recordCache, records)
+	batch.transaction.names, batch.transaction.pendingCertificates = batch.names, batch.pendingCertificates
 	run(batch.transaction)
 	batch.view = batch.transaction.buildView()
 	return batch

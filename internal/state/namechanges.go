@@ -24,8 +24,7 @@ func (l *nameChangeList) deleteName(name schema.InstanceName) {
 }
 
 // encodeChanges calls set with each key and value, which is nil for a deletion.
-func (l nameChangeList) encodeChanges(set func(key trie.Key, value []byte)) {
-	var values valueBuffer
+func (l nameChangeList) encodeChanges(values *valueBuffer, set func(key trie.Key, value []byte)) {
 	for i := range l {
 		if leaf := &l[i].leaf; l[i].isDeleted {
 			set(leaf.GetKey(), nil)

@@ -20,6 +20,7 @@ type updateLayer struct {
 	kinds [4]uint64
 	// orders has an element for each first byte that a scan has needed.
 	orders []keyOrder
+	values valueBuffer
 }
 
 // A tableEntry is empty if number is 0, and otherwise refers to updates[number-1].
@@ -53,16 +54,25 @@ func (l *updateLayer) findEntry(key *trie.Key, hash uint32) *tableEntry {
 
 // grow makes room for count updates in all.
 func (l *updateLayer) grow(count int) {
+	// The table's unused capacity is zero, so the next one may take it.
 	previous, length := l.table, max(len(l.table), 8)
 	for length < 2*count {
 		length *= 2
 	}
-	l.updates, l.table = slices.Grow(l.updates, count-len(l.updates)), make([]tableEntry, length)
+	l.updates, l.table = slices.Grow(l.updates, count-len(l.updates)), slices.Grow(previous[len(previous):], length)[:length]
 	for _, entry := range previous {
 		if entry.number != 0 {
 			*l.findEntry(&l.updates[entry.number-1].Key, entry.hash) = entry
 		}
 	}
+}
+
+// reset empties l, and keeps its memory. That overwrites its values.
+func (l *updateLayer) reset() {
+	clear(l.updates)
+	clear(l.table)
+	l.values.reset()
+	*l = updateLayer{updates: l.updates[:0], table: l.table[:0], values: l.values}
 }
 
 // Set retains value. A nil value deletes key.
@@ -112,15 +122,17 @@ func (l *updateLayer) sortKind(firstByte byte) []int32 {
 }
 
 // An overlay is a recordStore of a trie and of the updates that are not merged into it yet. So a batch can
-// run while the tries of earlier ones are being hashed. A prefix must have at least 8 bits. See journal/executor-pipeline.md.
+// run while the tries of earlier ones are being hashed. A prefix must have at least 8 bits. It returns copies of values,
+// since a decoded record may alias its encoding and outlive the layer. See journal/executor-pipeline.md.
 type overlay struct {
 	base trie.Trie
 	// layers is in the order of the batches. The last one takes the updates.
 	layers []*updateLayer
-	values valueBuffer
 }
 
-func (o *overlay) Store(key trie.Key, record wire.Message) { o.Set(key, o.values.encodeValue(record)) }
+func (o *overlay) Store(key trie.Key, record wire.Message) {
+	o.Set(key, o.layers[len(o.layers)-1].values.encodeValue(record))
+}
 
 func (o *overlay) Set(key trie.Key, value []byte) { o.layers[len(o.layers)-1].Set(key, value) }
 func (o *overlay) Delete(key trie.Key)            { o.Set(key, nil) }
@@ -134,7 +146,7 @@ func (o *overlay) Get(key trie.Key) ([]byte, bool) {
 		}
 		if entry := layer.findEntry(&key, hash); entry.number != 0 {
 			value := layer.updates[entry.number-1].Value
-			return value, value != nil
+			return bytes.Clone(value), value != nil
 		}
 	}
 	return o.base.Get(key)
@@ -153,8 +165,8 @@ func (o *overlay) ScanFrom(prefix trie.Prefix, start trie.Key) iter.Seq2[trie.Ke
 		for key, value := range o.base.ScanFrom(prefix, start) {
 			for ; next != nil && compareKeys(next.Key, key) <= 0; next = updates.popFirst() {
 				if next.Key == key {
-					value = next.Value
-				} else if next.Value != nil && !yield(next.Key, next.Value) {
+					value = bytes.Clone(next.Value)
+				} else if next.Value != nil && !yield(next.Key, bytes.Clone(next.Value)) {
 					return
 				}
 			}
@@ -162,7 +174,7 @@ func (o *overlay) ScanFrom(prefix trie.Prefix, start trie.Key) iter.Seq2[trie.Ke
 				return
 			}
 		}
-		for next != nil && (next.Value == nil || yield(next.Key, next.Value)) {
+		for next != nil && (next.Value == nil || yield(next.Key, bytes.Clone(next.Value))) {
 			next = updates.popFirst()
 		}
 	}

@@ -48,6 +48,7 @@ type replayRecords struct {
 	groups []*ReplayGroup
 	// instances has the latest value, or nil, of recently changed instance records, which saves a renewal the walk of the trie.
 	instances map[trie.Key][]byte
+	values    valueBuffer
 }
 
 // At maxCachedInstances, which take about 150 MB, the cache starts again. See journal/churn-state.md.
@@ -207,7 +208,7 @@ func (r *Replayer) executeBatch(batch *SealedBatch, nameUpdates *updateList) (*V
 	}
 	t := newTransaction(r.executed, r.machine.indexes, r.machine.indexes.recordCache, &r.records)
 	t.replayBatch(batch, seal)
-	t.names.encodeChanges(nameUpdates.Set)
+	t.names.encodeChanges(&r.records.values, nameUpdates.Set)
 	t.encodeCertificates(t.pendingCertificates)
 	t.seal.StateRoot, t.seal.NameRoot = seal.StateRoot, seal.NameRoot
 	result := t.buildResult(t.buildView())

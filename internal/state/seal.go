@@ -18,9 +18,35 @@ const (
 type UnsealedBatch struct {
 	transaction *transaction
 	// view lacks the tries, and their roots in its seal.
-	view          *View
-	recordUpdates updateLayer
-	sealedView    atomic.Pointer[View]
+	view *View
+	*batchBuffers
+	sealedView atomic.Pointer[View]
+}
+
+// batchBuffers are what a batch needs until it is sealed and no later batch reads it. Another batch then reuses them.
+type batchBuffers struct {
+	recordUpdates, nameUpdates updateLayer
+	// These are empty, and the transaction appends to them.
+	names               nameChangeList
+	pendingCertificates []pendingCertificate
+}
+
+var batchBufferPool = sync.Pool{New: func() any { return new(batchBuffers) }}
+
+func newUnsealedBatch() *UnsealedBatch {
+	buffers, _ := batchBufferPool.Get().(*batchBuffers)
+	return &UnsealedBatch{batchBuffers: buffers}
+}
+
+func (b *UnsealedBatch) releaseBuffers() {
+	t := b.transaction
+	clear(t.names)
+	clear(t.pendingCertificates)
+	b.names, b.pendingCertificates = t.names[:0], t.pendingCertificates[:0]
+	b.recordUpdates.reset()
+	b.nameUpdates.reset()
+	batchBufferPool.Put(b.batchBuffers)
+	b.transaction, b.batchBuffers = nil, nil
 }
 
 // EndsEpoch reports whether the batch is the last of its epoch.
@@ -38,10 +64,9 @@ func (b *UnsealedBatch) computeResult(previous *View) *Result {
 		startTask = func(task func()) { task() }
 	}
 	startTask(func() {
-		var latest updateLayer
-		latest.grow(len(t.names))
-		t.names.encodeChanges(latest.Set)
-		view.names = previous.names.Apply(latest.updates)
+		b.nameUpdates.grow(len(t.names))
+		t.names.encodeChanges(&b.nameUpdates.values, b.nameUpdates.Set)
+		view.names = previous.names.Apply(b.nameUpdates.updates)
 	})
 	for certificates := range slices.Chunk(t.pendingCertificates, certificatesPerTask) {
 		startTask(func() { t.encodeCertificates(certificates) })

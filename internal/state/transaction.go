@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -93,7 +94,7 @@ func newTransaction(base *View, indexes *indexes, cache recordCache, records rec
 // runSlot executes a slot up to its seal.
 func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) {
 	t.entries, t.outcomes = make([][]byte, 0, len(requests)+1), make([]Outcome, len(requests))
-	t.names = make(nameChangeList, 0, len(requests))
+	t.names = slices.Grow(t.names, len(requests))
 	t.beginSlot(proposer, time)
 	for i := range requests {
 		if i%prefetchCount == 0 && len(requests)-i >= prefetchCount/2 {
