@@ -192,7 +192,8 @@ func (t *transaction) updateDualStackList(service string, wasListed, isListed bo
 
 // upgradeNames adds the leaves of large services when the rules next replace previous.
 func (t *transaction) upgradeNames(previous, next *Rules) {
-	for name, service := range t.indexes.services.byName { // the trie does not record the order
+	for _, name := range t.indexes.services.listLargeNames(t.records) { // the trie does not record the order
+		service := t.indexes.services.getService(name)
 		t.changeLayout(name, schema.InstanceName{}, service.counts.getLayout(previous), service.counts.getLayout(next))
 		t.updateDualStackList(name, service.counts.isListedAsDualStack(previous), service.counts.isListedAsDualStack(next))
 	}

@@ -127,7 +127,7 @@ func testSectionsMatchTheirModel(t *testing.T, h *harness) {
 		default:
 			h.accept(signRegister(number))
 		}
-		counts := h.machine.indexes.services.byName["web-shop"].counts
+		counts := h.machine.indexes.services.getService("web-shop").counts
 		seenLayouts[counts.getLayout(GetRules(2))] = true
 	}
 	requireEqual(t, "number of layouts", len(seenLayouts), 4)

@@ -44,7 +44,7 @@ type ownershipChange struct {
 func newIndexes() *indexes {
 	return &indexes{
 		owned: map[string]keyList{}, recordCache: makeRecordCache(),
-		services: serviceIndex{byName: map[string]indexedService{}},
+		services: serviceIndex{byDigest: map[serviceDigest]indexedService{}},
 	}
 }
 

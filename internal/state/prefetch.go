@@ -31,7 +31,7 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	}
 	for i := range requests {
 		if name := getTargetName(&requests[i]); name != nil {
-			loaded |= byte(indexes.services.byName[name.Service].counts[statusUp].ipv4)
+			loaded |= byte(indexes.services.getService(name.Service).counts[statusUp].ipv4)
 		}
 	}
 	for i := range requests {

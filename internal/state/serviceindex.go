@@ -1,9 +1,11 @@
 package state
 
 import (
+	"hash/maphash"
 	"slices"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -40,6 +42,16 @@ type indexedService struct {
 	keys keyList
 }
 
+// A serviceDigest stands for a name in a map without pointers, which Go's collector does not scan. Its seeds are
+// secret, so two of n names collide with a probability of n^2 / 2^129.
+type serviceDigest [2]uint64
+
+var serviceSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func hashService(name string) serviceDigest {
+	return serviceDigest{maphash.String(serviceSeeds[0], name), maphash.String(serviceSeeds[1], name)}
+}
+
 // A serviceChange sets the counts of a service. If their total changes, the instance gains or loses its endpoint.
 type serviceChange struct {
 	service  string
@@ -50,12 +62,14 @@ type serviceChange struct {
 // A serviceIndex is the part of the indexes that describes each service with an endpoint. An alias
 // is indexed as a service whose name has schema.AliasPrefix.
 type serviceIndex struct {
-	byName        map[string]indexedService
+	byDigest      map[serviceDigest]indexedService
 	keys          keyStore
 	endpointCount int
 	// changes, applied in reverse, undo the current transaction.
 	changes []serviceChange
 }
+
+func (x *serviceIndex) getService(name string) indexedService { return x.byDigest[hashService(name)] }
 
 // addRestored indexes a record of a restored state.
 func (x *serviceIndex) addRestored(key trie.Key, record *instance) {
@@ -69,7 +83,7 @@ func (x *serviceIndex) addRestored(key trie.Key, record *instance) {
 
 // replaceEndpoint indexes the change of one instance under name, and returns the counts of name.
 func (x *serviceIndex) replaceEndpoint(name string, previous, next *instance) (before, after endpointCounts) {
-	service := x.byName[name]
+	service := x.getService(name)
 	before, after = service.counts, service.counts
 	after.addEndpoint(name, previous, -1)
 	after.addEndpoint(name, next, 1)
@@ -87,15 +101,15 @@ func (x *serviceIndex) applyChange(service indexedService, change *serviceChange
 		x.endpointCount += gain
 	}
 	if service.counts = change.counts; service.keys.head == 0 {
-		delete(x.byName, change.service)
+		delete(x.byDigest, hashService(change.service))
 	} else {
-		x.byName[change.service] = service
+		x.byDigest[hashService(change.service)] = service
 	}
 }
 
 // listInstances returns the stored instances of service that have an endpoint, in key order.
 func (x *serviceIndex) listInstances(records recordSource, service string) (instances []*instance) {
-	for _, key := range x.keys.listKeys(x.byName[service].keys) {
+	for _, key := range x.keys.listKeys(x.getService(service).keys) {
 		if value, found := records.Get(key); found {
 			instances = append(instances, decodeInstance(key, value))
 		}
@@ -103,8 +117,19 @@ func (x *serviceIndex) listInstances(records recordSource, service string) (inst
 	return slices.DeleteFunc(instances, func(record *instance) bool { return !record.hasEndpointUnder(service) })
 }
 
+// listLargeNames returns the services and aliases with more than nametrie.SampleSize endpoints, in any order.
+func (x *serviceIndex) listLargeNames(records recordSource) (names []string) {
+	for digest, service := range x.byDigest {
+		if service.counts.getTotal() > nametrie.SampleSize {
+			record, _ := loadRecord[instance](records, x.keys.listKeys(service.keys)[0])
+			names = append(names, slices.DeleteFunc(listChangedNames(new(instance), record), func(name string) bool { return hashService(name) != digest })...)
+		}
+	}
+	return names
+}
+
 func (x *serviceIndex) rollBack() {
 	for _, change := range slices.Backward(x.changes) {
-		x.applyChange(x.byName[change.service], &change)
+		x.applyChange(x.getService(change.service), &change)
 	}
 }
