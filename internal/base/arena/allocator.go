@@ -31,43 +31,17 @@ func (a *Allocator) AllocateData(length int) Ref { return a.allocate(findDataCla
 
 func (a *Allocator) allocate(class, length int) Ref {
 	a.allocatedLength += length
-	c := &a.cursors[class]
-	if c.page == nil || c.page.free[c.wordIndex] == 0 {
-		a.advanceCursor(class, length)
-	}
-	word := &c.page.free[c.wordIndex]
-	line := 64*c.wordIndex + bits.TrailingZeros64(*word)
-	*word &= *word - 1
-	return sizeClasses[class].makeRef(c.page.number, line)
-}
-
-// An Allocator that has allocated minPrefetchLength bytes is likely to use the free slots that it prefetches.
-const minPrefetchLength = 16 << 10
-
-// advanceCursor moves the cursor of class to a word with a free slot.
-func (a *Allocator) advanceCursor(class, length int) {
-	c := &a.cursors[class]
-	for c.page == nil || c.page.free[c.wordIndex] == 0 {
-		if c.wordIndex++; c.page == nil || c.wordIndex == len(c.page.free) {
+	for c := &a.cursors[class]; ; c.wordIndex++ {
+		if c.page == nil || c.wordIndex == len(c.page.free) {
 			*c = cursor{page: global.acquirePage(class, length)}
 			a.ownedPages = append(a.ownedPages, c.page)
 		}
+		if word := &c.page.free[c.wordIndex]; *word != 0 {
+			line := 64*c.wordIndex + bits.TrailingZeros64(*word)
+			*word &= *word - 1
+			return sizeClasses[class].makeRef(c.page.number, line)
+		}
 	}
-	if class == largeClass || a.allocatedLength < minPrefetchLength {
-		return
-	}
-	// A store that misses the cache delays all later ones, and the misses of loads overlap.
-	var buffer [64]uint16
-	offsets, slotLength := buffer[:0], sizeClasses[class].slotLength
-	for word := c.page.free[c.wordIndex]; word != 0; word &= word - 1 {
-		offsets = append(offsets, sizeClasses[class].offsets[64*c.wordIndex+bits.TrailingZeros64(word)])
-	}
-	var loaded byte
-	for _, offset := range offsets { // a loop of its own, as in scanPage
-		slot := c.page.memory[int(offset)*unitLength:][:slotLength]
-		loaded |= slot[0] | slot[slotLength/3] | slot[2*slotLength/3] | slot[slotLength-1]
-	}
-	runtime.KeepAlive(loaded)
 }
 
 // Adopt moves the nodes of other, which needs no Finish afterwards, to a.
