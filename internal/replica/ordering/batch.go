@@ -24,6 +24,9 @@ type Batch struct {
 	// err is errVerifying or errInvalidRequest until every request has its result.
 	err     error
 	decided bool
+	// isDeferred is set while the slot is too far after the log to verify it in the queue of sender.
+	isDeferred bool
+	sender     schema.MemberID
 	// term is that of the decision.
 	term
 }
@@ -75,12 +78,28 @@ func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Ba
 	}
 	e.verifyBatch(batch, sender)
 	if len(e.prepared) == maxPreparedBatches {
-		// Proposals of past views go first.
-		evicted := max(0, slices.IndexFunc(e.prepared, func(b *Batch) bool { return !b.decided }))
+		// A slot that far before a proposal is committed, so catch-up can fetch it. Proposals of past views go next.
+		evicted := slices.IndexFunc(e.prepared, func(b *Batch) bool { return b.Slot+pbft.SlotCapacity <= proposal.Slot })
+		if evicted < 0 {
+			evicted = max(0, slices.IndexFunc(e.prepared, func(b *Batch) bool { return !b.decided }))
+		}
 		e.prepared = slices.Delete(e.prepared, evicted, evicted+1)
 	}
 	e.prepared = append(e.prepared, batch)
 	return batch
+}
+
+// isNearLog reports whether batch may execute without catch-up. A replica that is further behind cannot cosign, so its vote commits
+// nothing, and its processor time goes to the replay. See journal/catch-up-in-a-storm.md.
+func (e *Executor) isNearLog(batch *Batch) bool { return batch.Slot <= e.GetSlot()+pbft.SlotCapacity }
+
+// verifyDeferred starts to verify the batches that the log has approached.
+func (e *Executor) verifyDeferred() {
+	for _, batch := range e.prepared {
+		if batch.isDeferred && e.isNearLog(batch) {
+			e.verifyBatch(batch, batch.sender)
+		}
+	}
 }
 
 func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
@@ -89,7 +108,10 @@ func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
 		batch.err = nil
 		return
 	}
-	batch.err = errVerifying
+	batch.err, batch.isDeferred, batch.sender = errVerifying, !e.isNearLog(batch), sender
+	if batch.isDeferred {
+		return
+	}
 	e.verifier.verifyRequests(sender, unverified, nil, func(isAccepted bool) {
 		batch.err = nil
 		if !isAccepted {

@@ -164,6 +164,7 @@ func (e *Executor) advanceTo(last *ledger.Batch) {
 	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
 	slot := e.GetSlot()
 	e.prepared = slices.DeleteFunc(e.prepared, func(b *Batch) bool { return b.Slot <= slot })
+	e.verifyDeferred()
 	if havePeersChanged(previous, last.View) {
 		e.OnPeersChanged()
 	}
