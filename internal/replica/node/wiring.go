@@ -126,7 +126,7 @@ func (n *Node) mayAppend() bool { return n.startup.mayFetch() && !n.executor.IsB
 
 func (n *Node) getProgress() statesync.Progress {
 	return statesync.Progress{
-		Size: n.executor.GetSize(), Target: n.committer.GetTarget(),
+		Size: n.executor.GetSize(), Target: n.committer.GetTarget(), LeafCount: n.executor.GetView().CountLeaves(),
 		MayAppend: n.mayAppend(), IsNextSlotDecided: n.executor.IsNextSlotDecided(),
 		IsLearner: n.keys.Learner != nil, MustKeepLog: n.mustKeepLog(), RecoveredSize: n.getRecoveredSize(), MinReliableSize: n.legacyRecords.GetRecoveredSize(),
 	}

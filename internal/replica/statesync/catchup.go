@@ -14,8 +14,8 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// maxReplayGap is the number of missing entries above which a snapshot is cheaper than replay.
-const maxReplayGap = 500_000
+// A snapshot is cheaper than replay above maxReplayGap missing entries, or above one for every leavesPerGapEntry leaves of a large state.
+const maxReplayGap, leavesPerGapEntry = 500_000, 2
 
 // The catchUp fetches committed entries that consensus will not deliver, and replays them.
 // Every reply is proven against a committed head before it is applied, so a source can only
@@ -32,9 +32,10 @@ type catchUp struct {
 	goalSince   time.Duration
 	treeFetches map[schema.MemberID]treeFetch
 
-	source  schema.MemberID
-	request peermsg.FetchEntries
-	timer   fetchTimer
+	source    schema.MemberID
+	request   peermsg.FetchEntries
+	timer     fetchTimer
+	lookahead lookahead
 	// refusals has an element for each source that was asked for goal, which is true if it refused.
 	refusals map[schema.MemberID]bool
 	// The log has had stalledSize entries, and a goal above that, since stalledSince.
@@ -77,7 +78,7 @@ func (c *catchUp) continueCatchUp() {
 		c.requestSnapshot(progress)
 		return
 	}
-	if progress.IsNextSlotDecided || c.timer.isOutstanding(now) {
+	if progress.IsNextSlotDecided || c.continueLookahead(progress.Size) || c.timer.isOutstanding(now) {
 		return
 	}
 	sources := c.listSourcesWithSize(progress.Size + 1)
@@ -105,7 +106,7 @@ func (c *catchUp) findKeptBoundary(epoch uint64) *schema.Head {
 }
 
 func (c *catchUp) needsSnapshotFor(size int64, progress Progress) bool {
-	return c.Ledger.NeedsSnapshot() || size-progress.Size > maxReplayGap && c.maySkipEntries(progress)
+	return c.Ledger.NeedsSnapshot() || size-progress.Size > int64(max(maxReplayGap, progress.LeafCount/leavesPerGapEntry)) && c.maySkipEntries(progress)
 }
 
 // areEntriesUnavailable reports whether each of sources has had a turn and more than f have refused.
@@ -125,7 +126,7 @@ func (c *catchUp) areEntriesUnavailable(sources []schema.MemberID) bool {
 }
 
 func (c *catchUp) receiveEntries(from schema.MemberID, reply *peermsg.Entries) {
-	if c.receiveTreeEntries(from, reply) {
+	if c.receiveTreeEntries(from, reply) || c.receiveLaterEntries(from, reply) {
 		return
 	}
 	if !c.timer.isRunning || from != c.source || reply.FetchEntries != c.request {
@@ -137,6 +138,7 @@ func (c *catchUp) receiveEntries(from schema.MemberID, reply *peermsg.Entries) {
 		return // the next poll tries another source
 	}
 	if c.goal != nil {
+		c.fetchLaterEntries(reply)
 		c.replayEntries(from, reply, c.goal.Tree)
 	}
 }
@@ -158,7 +160,11 @@ func (c *catchUp) replayEntries(from schema.MemberID, reply *peermsg.Entries, go
 			return nil, nil
 		}
 		return batches, err
-	}, func(bool) { c.Peers.ReportFault(from, proofErr) })
+	}, func(bool) {
+		if c.Peers.ReportFault(from, proofErr); proofErr != nil {
+			c.lookahead.excludeSource(from)
+		}
+	})
 }
 
 // forbidsSnapshot reports whether the snapshot at head would skip a bundle that the replica must hold.

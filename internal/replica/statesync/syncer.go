@@ -39,6 +39,8 @@ type Progress struct {
 	// Size is that of the executed log, and Target is the largest committed head known.
 	Size   int64
 	Target *schema.Head
+	// LeafCount is that of the state at Size.
+	LeafCount int
 	// MayAppend is false while a job owns the ledger, or while growth would hide a rollback.
 	MayAppend, IsNextSlotDecided bool
 	// IsLearner is set from a loss of data until the signing key has rotated.

@@ -107,6 +107,8 @@ type Peers struct {
 	// Sent holds all messages in order, and LastRecipient is that of the last Send.
 	Sent          []peermsg.Message
 	LastRecipient schema.MemberID
+	// Recipients has that of each Send.
+	Recipients []schema.MemberID
 	// Culprits holds the peer of each reported fault.
 	Culprits []schema.MemberID
 	list     []*peers.Peer
@@ -139,7 +141,7 @@ func (p *Peers) SendEncoded(to schema.MemberID, payload []byte) {
 	if err != nil {
 		panic(err)
 	}
-	p.Sent, p.LastRecipient = append(p.Sent, message), to
+	p.Sent, p.Recipients, p.LastRecipient = append(p.Sent, message), append(p.Recipients, to), to
 }
 
 func (p *Peers) ReportFault(id schema.MemberID, err error) {
