@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math"
@@ -31,7 +32,7 @@ func (v *View) BuildImage() (Image, error) {
 		if err != nil {
 			return image, err
 		}
-		image.Chunks = append(image.Chunks, chunk)
+		image.Chunks = append(image.Chunks, bytes.Clone(chunk))
 	}
 	return image, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/trie"
@@ -61,7 +62,10 @@ func (s *snapshotChunk) Wire(c *wire.Codec) {
 	c.Bytes(&s.proof, maxChunkProofLength)
 }
 
-const maxChunkProofLength = MaxSnapshotChunkLength - 128
+const (
+	maxChunkHeaderLength = 128
+	maxChunkProofLength  = MaxSnapshotChunkLength - maxChunkHeaderLength
+)
 
 func (s *snapshotChunk) getNextCursor() SnapshotCursor {
 	if first, exists := trie.GetNextKey(s.last); exists {
@@ -101,24 +105,33 @@ func (v *View) SkipSnapshotChunks(cursor SnapshotCursor, chunkCount int) Snapsho
 
 // EncodeSnapshotChunk returns the chunk at cursor, which may be untrusted, and the next cursor.
 func (v *View) EncodeSnapshotChunk(cursor SnapshotCursor) (encoded []byte, next SnapshotCursor, err error) {
+	return new(chunkEncoder).encodeChunk(v, cursor)
+}
+
+// A chunkEncoder holds the buffers that its next chunk overwrites.
+type chunkEncoder struct{ proof, encoded []byte }
+
+func (e *chunkEncoder) encodeChunk(v *View, cursor SnapshotCursor) (encoded []byte, next SnapshotCursor, err error) {
 	if cursor.IsEnd() {
 		return nil, next, errors.New("snapshot cursor is past the last chunk")
 	}
 	chunk, source := v.findChunk(cursor)
 	const typicalLeafLength = 256
-	buffer := make([]byte, 0, min(source.Len()*typicalLeafLength, minChunkContent*3/2))
-	chunk.proof, err = source.AppendProof(buffer, chunk.makeSelection(), maxChunkProofLength)
+	e.proof, err = source.AppendProof(slices.Grow(e.proof[:0], min(source.Len()*typicalLeafLength, minChunkContent*3/2)), chunk.makeSelection(), maxChunkProofLength)
 	if err != nil {
 		return nil, next, fmt.Errorf("encode snapshot chunk: %w", err)
 	}
-	return wire.Marshal(&chunk), chunk.getNextCursor(), nil
+	chunk.proof = e.proof
+	e.encoded = wire.Append(slices.Grow(e.encoded[:0], len(e.proof)+maxChunkHeaderLength), &chunk)
+	return e.encoded, chunk.getNextCursor(), nil
 }
 
-// SnapshotChunks yields every chunk in order. It stops after the first error.
+// SnapshotChunks yields every chunk in order, which the next one overwrites. It stops after the first error.
 func (v *View) SnapshotChunks() iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
+		var encoder chunkEncoder
 		for cursor := (SnapshotCursor{}); !cursor.IsEnd(); {
-			chunk, next, err := v.EncodeSnapshotChunk(cursor)
+			chunk, next, err := encoder.encodeChunk(v, cursor)
 			if !yield(chunk, err) || err != nil {
 				return
 			}
