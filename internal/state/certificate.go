@@ -54,6 +54,7 @@ func (p *pendingCertificate) buildEntry(tbsHash schema.Hash) schema.CertificateE
 // encodeCertificates fills in entries and outcomes. It uses neither trie, and may run concurrently on other certificates.
 func (t *transaction) encodeCertificates(certificates []pendingCertificate) {
 	workcount.Add(workcount.LogEntry, len(certificates))
+	prefetchRequests(certificates)
 	var entry schema.CertificateEntry
 	tbs, hashes := make([][]byte, len(certificates)), make([]schema.Hash, len(certificates))
 	for i := range certificates {

@@ -30,10 +30,11 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 		}
 	}
 	for i := range requests {
-		if name := getTargetName(&requests[i]); name != nil {
+		if name := getTargetName(&requests[i]); name != nil && indexes.services.isChanging {
 			loaded |= byte(indexes.services.getService(name.Service).counts[statusUp].ipv4)
 		}
 	}
+	indexes.services.isChanging = false
 	for i := range requests {
 		if request := requests[i].Request; request != nil {
 			if o, isIssue := request.Operation.(*schema.Issue); isIssue && o.Incarnation != 0 {
@@ -53,7 +54,7 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	keys := indexes.prefetchKeys[:0]
 	for i := range requests {
 		if name := getTargetName(&requests[i]); name != nil {
-			keys = append(keys, requests[i].getTargetKey(name))
+			keys = append(keys, requests[i].getTargetKey(name), makeRequestKey(&requests[i]))
 		} else if requests[i].Request != nil {
 			if o, isEnroll := requests[i].Operation.(*schema.Enroll); isEnroll {
 				keys = append(keys, kindPrincipal.hashKey(o.HostKey[:]), kindHost.nameKey(o.Host))
@@ -74,6 +75,24 @@ func (v *View) PrefetchInstances(operations []schema.Operation) {
 		}
 		v.records.PrefetchValues(keys)
 	}
+}
+
+// prefetchRequests loads the parts of requests that their entries hold. Another core has decoded them.
+func prefetchRequests(certificates []pendingCertificate) {
+	var loaded byte
+	for i := range certificates {
+		request := certificates[i].request
+		loaded |= request.Author[0] | request.Signature[0] | byte(len(request.Approvals))
+	}
+	for i := range certificates {
+		if o, isIssue := certificates[i].request.Operation.(*schema.Issue); isIssue {
+			loaded |= loadFirstBytes(o.Name.Service, o.Name.Instance, o.Address)
+			if key := o.PublicKeyInfo; len(key) > 0 {
+				loaded |= key[0] | key[len(key)-1]
+			}
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 func loadFirstBytes(values ...string) (loaded byte) {

@@ -67,6 +67,8 @@ type serviceIndex struct {
 	endpointCount int
 	// changes, applied in reverse, undo the current transaction.
 	changes []serviceChange
+	// isChanging is set if an endpoint has changed since the last prefetch. A renewal reads no service.
+	isChanging bool
 }
 
 func (x *serviceIndex) getService(name string) indexedService { return x.byDigest[hashService(name)] }
@@ -88,7 +90,7 @@ func (x *serviceIndex) replaceEndpoint(name string, previous, next *instance) (b
 	after.addEndpoint(name, previous, -1)
 	after.addEndpoint(name, next, 1)
 	x.applyChange(service, &serviceChange{name, next.key, after})
-	x.changes = append(x.changes, serviceChange{name, next.key, before})
+	x.changes, x.isChanging = append(x.changes, serviceChange{name, next.key, before}), true
 	return before, after
 }
 
@@ -108,8 +110,12 @@ func (x *serviceIndex) applyChange(service indexedService, change *serviceChange
 }
 
 // listInstances returns the stored instances of service that have an endpoint, in key order.
-func (x *serviceIndex) listInstances(records recordSource, service string) (instances []*instance) {
-	for _, key := range x.keys.listKeys(x.getService(service).keys) {
+func (x *serviceIndex) listInstances(records recordStore, service string) (instances []*instance) {
+	keys := x.keys.listKeys(x.getService(service).keys)
+	for index, key := range keys {
+		if index%prefetchCount == 0 {
+			records.PrefetchValues(slices.Clone(keys[index:min(index+prefetchCount, len(keys))]))
+		}
 		if value, found := records.Get(key); found {
 			instances = append(instances, decodeInstance(key, value))
 		}
