@@ -144,6 +144,8 @@ type ReplayGroup struct {
 
 type replayStep struct {
 	view *View
+	// names are encoded by the stage of partEndpoints, and not by the serial one.
+	names nameChangeList
 	// updateEnds has the length of each list of updates after the batch.
 	updateEnds [ReplayPartCount]int
 	parts      [ReplayPartCount]trie.Trie
@@ -178,9 +180,9 @@ func (r *Replayer) Execute(batches []SealedBatch) *ReplayGroup {
 		if i >= prefetchEnd {
 			prefetchEnd = i + r.prefetchSmallBatches(batches[i:])
 		}
-		r.executed, group.err = r.executeBatch(&batches[i], &group.updates[partEndpoints])
-		if group.err == nil {
-			step := replayStep{view: r.executed}
+		var step replayStep
+		step, group.err = r.executeBatch(&batches[i])
+		if r.executed = step.view; group.err == nil {
 			for part, updates := range group.updates {
 				step.updateEnds[part] = len(updates)
 			}
@@ -201,27 +203,29 @@ func (r *Replayer) prefetchSmallBatches(batches []SealedBatch) (count int) {
 	return count
 }
 
-func (r *Replayer) executeBatch(batch *SealedBatch, nameUpdates *updateList) (*View, error) {
+func (r *Replayer) executeBatch(batch *SealedBatch) (replayStep, error) {
 	seal, err := batch.getSeal(r.executed)
 	if err != nil {
-		return nil, err
+		return replayStep{}, err
 	}
 	t := newTransaction(r.executed, r.machine.indexes, r.machine.indexes.recordCache, &r.records)
 	t.replayBatch(batch, seal)
-	t.names.encodeChanges(&r.records.values, nameUpdates.Set)
 	t.encodeCertificates(t.pendingCertificates)
 	t.seal.StateRoot, t.seal.NameRoot = seal.StateRoot, seal.NameRoot
 	result := t.buildResult(t.buildView())
 	if err := batch.compareEntries(result); err != nil {
-		return nil, err
+		return replayStep{}, err
 	}
 	t.indexes.commit()
-	return result.View, nil
+	return replayStep{view: result.View, names: t.names}, nil
 }
 
 // UpdatePart is the stage that derives one part of the tries after each batch. The parts are
 // independent, and each must be from 0 to ReplayPartCount-1.
 func (r *Replayer) UpdatePart(part int, group *ReplayGroup) {
+	if part == partEndpoints {
+		group.encodeNames()
+	}
 	editor, updates := r.parts[part], group.updates[part]
 	position, prefetchEnd := 0, 0
 	for i := range group.steps {
@@ -247,6 +251,14 @@ func (r *Replayer) UpdatePart(part int, group *ReplayGroup) {
 		}
 	}
 	group.parts[part] = editor.Commit()
+}
+
+func (g *ReplayGroup) encodeNames() {
+	var values valueBuffer
+	for i := range g.steps {
+		g.steps[i].names.encodeChanges(&values, g.updates[partEndpoints].Set)
+		g.steps[i].names, g.steps[i].updateEnds[partEndpoints] = nil, len(g.updates[partEndpoints])
+	}
 }
 
 // Finish is the last stage. It checks the roots of each batch, and calls accept with the batch and
