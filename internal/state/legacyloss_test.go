@@ -21,7 +21,7 @@ func (h *harness) signTruncation(lostSize int64) *schema.RecordLoss {
 }
 
 func (h *harness) isRevoked(index int64) bool {
-	return slices.ContainsFunc(listRevocations(&overlay{base: h.getView().records}), func(r pki.Revocation) bool { return r.Index == index })
+	return slices.ContainsFunc(listRevocations(newOverlay(h.getView().records)), func(r pki.Revocation) bool { return r.Index == index })
 }
 
 func (h *harness) signRecoveryTerms(keptSize int64, terms *schema.RecoveryTerms, admins ...string) *schema.RecordLoss {
@@ -73,7 +73,7 @@ func TestRecordLossPadsTheLogAndVoidsTheDroppedBranch(t *testing.T) {
 	requireEqual(t, "CRL number during the padding", h.getView().Publication().Index, listIndex)
 	h.accept(h.sign("r2", operation))
 	requireEqual(t, "CRL number", h.getView().Publication().Index, lostSize)
-	revocations := listRevocations(&overlay{base: h.getView().records})
+	revocations := listRevocations(newOverlay(h.getView().records))
 	requireEqual(t, "revoked serial numbers", int64(len(revocations)), lostSize-keptSize)
 	requireEqual(t, "first revoked serial number", revocations[0].Index, carriedIndex) // a lost certificate may have it too
 	requireEqual(t, "revocation of the last kept certificate", h.isRevoked(keptIndex), false)
@@ -151,7 +151,7 @@ func TestUpgradeRevokesNothingOnceTheLostCertificatesHaveExpired(t *testing.T) {
 	h.advanceWithRenewals(h.getView().Parameters().CertificateLifetime + time.Hour)
 	h.raiseStateVersion()
 	h.recordLoss(operation)
-	requireEqual(t, "revoked serial numbers", len(listRevocations(&overlay{base: h.getView().records})), 0)
+	requireEqual(t, "revoked serial numbers", len(listRevocations(newOverlay(h.getView().records))), 0)
 }
 
 // A view change can carry a batch over a truncation, to other indexes than it had on the dropped branch.
@@ -242,7 +242,7 @@ func TestOneVoteOpensANonTruncatingLossThatRevokesNoLoggedCertificate(t *testing
 		if !h.hasOpenedLoss(operation) {
 			t.Fatalf("the loss is not opened after one vote with hasEntryInLostRange = %t", hasEntryInLostRange)
 		}
-		requireEqual(t, "revoked serial numbers", len(listRevocations(&overlay{base: h.getView().records})), 100)
+		requireEqual(t, "revoked serial numbers", len(listRevocations(newOverlay(h.getView().records))), 100)
 		requireEqual(t, "revocation of the last kept certificate", h.isRevoked(keptIndex), false)
 	}
 }
@@ -292,7 +292,7 @@ func TestLossOfARenewalStormRevokesEverySerial(t *testing.T) {
 	const lostCount = 162_000
 	h := newServingHarness(t, useVersion3)
 	firstIndex := h.recordLongLoss(lostCount)
-	revocations := listRevocations(&overlay{base: h.getView().records})
+	revocations := listRevocations(newOverlay(h.getView().records))
 	requireEqual(t, "revoked serial numbers", len(revocations), lostCount)
 	requireEqual(t, "first revoked serial number", revocations[0].Index, firstIndex)
 }
@@ -302,5 +302,5 @@ func TestLongLossCountsEarlierRevocationsTowardsItsLimit(t *testing.T) {
 	h := newServingHarness(t, useVersion3)
 	h.recordLongLoss(30_000)
 	h.recordLongLoss(140_000)
-	requireEqual(t, "revoked serial numbers", len(listRevocations(&overlay{base: h.getView().records})), maxLostSerials)
+	requireEqual(t, "revoked serial numbers", len(listRevocations(newOverlay(h.getView().records))), maxLostSerials)
 }

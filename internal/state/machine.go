@@ -137,7 +137,7 @@ func (m *Machine) dropSealedBatches() *View {
 func (m *Machine) runTransaction(requestCount int, run func(*transaction)) *UnsealedBatch {
 	base, batch := m.dropSealedBatches(), newUnsealedBatch()
 	batch.recordUpdates.grow(2 * requestCount)
-	records := &overlay{base: m.mergedRecords}
+	records := newOverlay(m.mergedRecords)
 	for _, earlier := range m.recent {
 		records.layers = append(records.layers, &earlier.recordUpdates)
 	}

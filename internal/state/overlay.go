@@ -125,10 +125,12 @@ func (l *updateLayer) sortKind(firstByte byte) []int32 {
 // run while the tries of earlier ones are being hashed. A prefix must have at least 8 bits. It returns copies of values,
 // since a decoded record may alias its encoding and outlive the layer. See journal/executor-pipeline.md.
 type overlay struct {
-	base trie.Trie
+	base trie.Reader
 	// layers is in the order of the batches. The last one takes the updates.
 	layers []*updateLayer
 }
+
+func newOverlay(base trie.Trie) *overlay { return &overlay{base: trie.Reader{Trie: base}} }
 
 func (o *overlay) Store(key trie.Key, record wire.Message) {
 	o.Set(key, o.layers[len(o.layers)-1].values.encodeValue(record))

@@ -41,7 +41,9 @@ func TestOverlayReadsLikeTheMergedTrie(t *testing.T) {
 			case choice < 62:
 				records.layers = append(records.layers, new(updateLayer))
 			case choice < 64 && len(records.layers) > 1:
-				records.base, records.layers = records.base.Apply(records.layers[0].updates), records.layers[1:]
+				records.base.Trie, records.layers = records.base.Apply(records.layers[0].updates), records.layers[1:]
+			case choice < 68:
+				records.PrefetchValues([]trie.Key{key, drawKey(), drawKey(), drawKey()})
 			case choice < 90:
 				actualValue, isFound := records.Get(key)
 				if expectedValue, isExpected := expected.Get(key); isFound != isExpected || !bytes.Equal(actualValue, expectedValue) {

@@ -55,6 +55,9 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	for i := range requests {
 		if name := getTargetName(&requests[i]); name != nil {
 			keys = append(keys, requests[i].getTargetKey(name), makeRequestKey(&requests[i]))
+			if _, isRelease := requests[i].Operation.(*schema.Release); isRelease && authors[i] != nil {
+				keys = append(keys, makePageKey(authors[i].recordKey, openPageFlag))
+			}
 		} else if requests[i].Request != nil {
 			if o, isEnroll := requests[i].Operation.(*schema.Enroll); isEnroll {
 				keys = append(keys, kindPrincipal.hashKey(o.HostKey[:]), kindHost.nameKey(o.Host))
@@ -66,6 +69,7 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 
 // PrefetchInstances loads the records that operations are about into the processor's cache. An operation may be nil.
 func (v *View) PrefetchInstances(operations []schema.Operation) {
+	records := trie.Reader{Trie: v.records}
 	for group := range slices.Chunk(operations, prefetchCount) {
 		keys := make([]trie.Key, 0, prefetchCount)
 		for _, operation := range group {
@@ -73,7 +77,7 @@ func (v *View) PrefetchInstances(operations []schema.Operation) {
 				keys = append(keys, makeInstanceKey(*name))
 			}
 		}
-		v.records.PrefetchValues(keys)
+		records.PrefetchValues(keys)
 	}
 }
 

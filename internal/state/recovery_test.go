@@ -132,7 +132,7 @@ func TestLossRevokesEveryLostIndexAndSupersedesEarlierRequests(t *testing.T) {
 		requireEqual(t, "announced CRL", *announced, *nametrie.MakeRevocationListEndpoint(plan.GetStartSize() - 1))
 		h.execute()
 		requireEqual(t, "CRL number", h.getView().Publication().Index, plan.GetStartSize())
-		revocations := listRevocations(&overlay{base: h.getView().records})
+		revocations := listRevocations(newOverlay(h.getView().records))
 		requireEqual(t, "revoked serial numbers", int64(len(revocations)), lostCount)
 		requireEqual(t, "first lost index is revoked", h.isRevoked(plan.Kept.Size), lostCount > 0)
 		requireEqual(t, "kept index is revoked", h.isRevoked(keptIndex), false)
@@ -308,7 +308,7 @@ func TestRecoveryWithinThePaddingOfAnotherKeepsItsRevocations(t *testing.T) {
 	second.Generation, second.ParentGeneration, second.Epoch = 2, 1, first.Epoch+1
 	second.Kept.Size, second.LostSize = h.getView().LogSize(), first.GetStartSize()
 	h.applyRecovery(&second)
-	requireEqual(t, "revoked serial numbers", int64(len(listRevocations(&overlay{base: h.getView().records}))), second.LostSize-first.Kept.Size)
+	requireEqual(t, "revoked serial numbers", int64(len(listRevocations(newOverlay(h.getView().records)))), second.LostSize-first.Kept.Size)
 }
 
 func TestRecoveryClosesAnOpenLossOfVersion3(t *testing.T) {
@@ -320,7 +320,7 @@ func TestRecoveryClosesAnOpenLossOfVersion3(t *testing.T) {
 	plan.LostSize = operation.Recovery.Terms.LostSize
 	h.applyRecovery(plan)
 	h.resume()
-	requireEqual(t, "revoked serial numbers", len(listRevocations(&overlay{base: h.getView().records})), 3*MaxBatchRequests)
+	requireEqual(t, "revoked serial numbers", len(listRevocations(newOverlay(h.getView().records))), 3*MaxBatchRequests)
 }
 
 func TestVersion4RefusesTheReportsOfVersion3(t *testing.T) {

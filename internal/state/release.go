@@ -83,13 +83,15 @@ func (t *transaction) storeReleasedCertificates(hostKey trie.Key, service string
 	}
 }
 
+// openPageFlag is above every index, and is part of the number of an open page.
+const openPageFlag = 1 << 63
+
 // addToOpenPage adds a released certificate to the page of those of the host that expire at about the same age.
 // A full page moves to an unused key.
 func (t *transaction) addToOpenPage(hostKey trie.Key, service string, certificate issuedCertificate) {
 	if certificate.EndAge < t.seal.Age {
 		return
 	}
-	const openPageFlag = 1 << 63 // above every index
 	key := makePageKey(hostKey, openPageFlag|uint64(roundUpExpiry(t.seal.Age, certificate.EndAge)))
 	page, found := loadRecord[certificatePage](t.records, key)
 	page.Certificates = append(page.Certificates, certificate)

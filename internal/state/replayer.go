@@ -57,7 +57,7 @@ const maxCachedInstances = 400_000
 // startGroup drops the layers of the finished groups, and adds one for group.
 func (r *replayRecords) startGroup(group *ReplayGroup, updateCount int) {
 	for len(r.groups) > 0 && r.groups[0].finishedRecords.Load() != nil {
-		r.base = *r.groups[0].finishedRecords.Load()
+		r.base.Trie = *r.groups[0].finishedRecords.Load()
 		r.groups, r.layers = slices.Delete(r.groups, 0, 1), slices.Delete(r.layers, 0, 1)
 	}
 	if r.instances == nil || len(r.instances) >= maxCachedInstances {
@@ -156,7 +156,7 @@ func (m *Machine) NewReplayer() *Replayer {
 	records := m.view.records
 	return &Replayer{
 		machine: m, executed: m.view,
-		records: replayRecords{overlay: overlay{base: records}},
+		records: replayRecords{overlay: overlay{base: trie.Reader{Trie: records}}},
 		parts: [...]*trie.Editor{
 			partHosts:     selectKindsFrom(records, 0).Edit(),
 			partInstances: selectKindsFrom(records, kindInstance).Append(selectKindsFrom(records, kindIncarnation)).Edit(),

@@ -194,7 +194,7 @@ func (r *Restorer) Finish() (*Machine, error) {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
 	if list := view.cluster.RevocationList; list != nil {
-		revocations := &blockBuilder{records: &overlay{base: view.records}}
+		revocations := &blockBuilder{records: newOverlay(view.records)}
 		revocations.updateBlocks(nil, nil)
 		var err error
 		view.publication, err = r.origin.derivePublication(list.Index, list.Entry.Issuance, view.cluster.getRoots(), revocations)

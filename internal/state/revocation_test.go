@@ -176,7 +176,7 @@ func TestRevocationIsNotDatedAfterItsList(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t)
 	h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
-	requireEqual(t, "revocation time", listRevocations(&overlay{base: h.getView().records})[0].Time, h.getView().Publication().Lists[0].Entry.NotBefore)
+	requireEqual(t, "revocation time", listRevocations(newOverlay(h.getView().records))[0].Time, h.getView().Publication().Lists[0].Entry.NotBefore)
 }
 
 func listRevocations(records recordStore) (revocations []pki.Revocation) {

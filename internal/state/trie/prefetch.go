@@ -19,9 +19,10 @@ type walk struct {
 	key  *Key
 }
 
-// advanceWalks moves all walks one level at a time, until each is at a leaf or outside its node's prefix. With
-// loadSiblings it also loads the hashes that an update of the paths needs, and otherwise the values.
-func advanceWalks(walks []walk, loadSiblings bool) {
+// advanceWalks moves all walks one level at a time, until each is at a leaf or outside its node's prefix. Without results
+// it also loads the hashes that an update of the paths needs. Otherwise it loads the values, and stores where the walks end.
+func advanceWalks(walks []walk, results *lookupResults) {
+	loadSiblings := results == nil
 	var loaded byte
 	var siblings [walkCount]*header
 	for len(walks) > 0 {
@@ -32,11 +33,15 @@ func advanceWalks(walks []walk, loadSiblings bool) {
 			switch {
 			case found:
 			case !n.contains(w.key):
+				if results != nil {
+					*results.getSlot(w.key) = lookupResult{*w.key, nil, true}
+				}
 				continue
 			case n.kind == kindInner:
 				side = getBit(w.key, int(n.depth))
 			default:
-				if !loadSiblings {
+				if results != nil {
+					*results.getSlot(w.key) = lookupResult{*w.key, n, true}
 					loaded |= loadValue(n.getValue())
 				}
 				continue
@@ -57,14 +62,11 @@ func advanceWalks(walks []walk, loadSiblings bool) {
 	runtime.KeepAlive(loaded)
 }
 
-// PrefetchValues loads into the processor's cache what Get of each key will read.
-func (t Trie) PrefetchValues(keys []Key) { t.prefetch(keys, false) }
-
 // PrefetchPaths loads into the processor's cache what an Apply of each key will read. An Apply of
 // many keys does so by itself.
-func (t Trie) PrefetchPaths(keys []Key) { t.prefetch(keys, true) }
+func (t Trie) PrefetchPaths(keys []Key) { t.prefetch(keys, nil) }
 
-func (t Trie) prefetch(keys []Key, isUpdate bool) {
+func (t Trie) prefetch(keys []Key, results *lookupResults) {
 	if t.root.isNil() {
 		return
 	}
@@ -74,7 +76,7 @@ func (t Trie) prefetch(keys []Key, isUpdate bool) {
 		for i := range chunk {
 			walks[i] = walk{t.root.header, &chunk[i]}
 		}
-		advanceWalks(walks[:len(chunk)], isUpdate)
+		advanceWalks(walks[:len(chunk)], results)
 	}
 }
 
@@ -89,7 +91,7 @@ func prefetchUpdates(n node, updates []sortedUpdate) {
 		loaded |= update.Key[0] | loadValue(update.Value)
 	}
 	runtime.KeepAlive(loaded)
-	advanceWalks(walks[:len(updates)], true)
+	advanceWalks(walks[:len(updates)], nil)
 }
 
 // prefetchSubtree loads the first nodes below root breadth first.

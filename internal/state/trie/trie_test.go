@@ -66,7 +66,7 @@ func TestTrieMatchesMap(t *testing.T) {
 		editRandomly(random, editor, model, random.IntN(8)+round%50/49*3*walkCount)
 		prefix, start := generatePrefix(random), generateKey(random)
 		isInPrefix := func(key Key) bool { return prefix.Contains(NewPrefix(key, KeyBits)) }
-		before.PrefetchValues([]Key{start, prefix.First()})
+		(&Reader{Trie: before}).PrefetchValues([]Key{start, prefix.First()})
 		editor.PrefetchPaths([]Key{start})
 		for key, expected := range modelBefore {
 			if value, present := editor.Get(key); present != (model[key] != nil) || !bytes.Equal(value, model[key]) {
