@@ -128,7 +128,7 @@ func (t *transaction) publishEndpoint(previous, target *instance, datacenter str
 // withdrawEndpoint removes the endpoint of target, which the caller then stores. It may store the record of its host.
 func (t *transaction) withdrawEndpoint(target *instance) {
 	if target.Address != "" {
-		owner, _ := loadHost(t.records, target.Host)
+		owner := t.loadHolder(target)
 		hasSender := len(target.listSenderIDs()) > 0
 		t.setEndpoint(target, owner, "", nil, standbyList{})
 		if hasSender {

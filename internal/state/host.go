@@ -101,7 +101,17 @@ func loadHost(records recordSource, name string) (*host, bool) {
 	return record, found
 }
 
+// loadHolder returns a copy of the host that holds target. That is usually the author, whose record is cached.
+func (t *transaction) loadHolder(target *instance) *host {
+	if cached := t.cache.authors[t.storedHostKey]; cached != nil && cached.Name == target.Host {
+		return new(*cached)
+	}
+	record, _ := loadHost(t.records, target.Host)
+	return record
+}
+
 func (t *transaction) storeHost(record *host) {
+	t.storedHostKey = record.Key
 	t.storeRecord(record.recordKey, record)
 	if cached := t.cache.authors[record.Key]; cached != nil && !record.Revoked {
 		*cached = *record

@@ -299,7 +299,7 @@ func (t *transaction) listCertificates(target *instance) []issuedCertificate {
 func (t *transaction) endLease(target *instance) {
 	if target.Host != "" {
 		t.dropRegistrations(target, nil, func(registrationLease) bool { return true })
-		host, _ := loadHost(t.records, target.Host)
+		host := t.loadHolder(target)
 		host.InstanceCount--
 		t.storeHost(host)
 		t.indexes.removeOwnership(target.Host, target.key)

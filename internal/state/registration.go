@@ -182,8 +182,7 @@ func (t *transaction) chargeRegistrationReads(target *instance) {
 // dropRegistrations deletes those of target for which isDeleted holds, and updates its endpoint. Requester may be nil.
 func (t *transaction) dropRegistrations(target *instance, requester *registry.Incarnation, isDeleted func(registrationLease) bool) {
 	if leases := target.Registrations.listElements(); len(leases) > 0 {
-		owner, _ := loadHost(t.records, target.Host)
-		t.setRegistrations(target, owner, t.deleteRegistrations(target, leases, requester, isDeleted))
+		t.setRegistrations(target, t.loadHolder(target), t.deleteRegistrations(target, leases, requester, isDeleted))
 	}
 }
 

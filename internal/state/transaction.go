@@ -57,7 +57,9 @@ type transaction struct {
 	replacedTokens map[trie.Key][]byte
 	// oldestUsableToken caches findOldestUsableToken.
 	oldestUsableToken *int64
-	scratch           requestScratch
+	// storedHostKey is that of the host that was stored last.
+	storedHostKey schema.PublicKey
+	scratch       requestScratch
 	// costlyRefusalCounts is by author.
 	rsaCertificateCount int
 	costlyRefusalCounts map[schema.PublicKey]int
