@@ -6,14 +6,15 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// CanPropose reports whether this member leads an active view and has room in its Window. A view's first
-// proposal may exceed that, so that it does not wait for a round of carried-over slots.
+// CanPropose reports whether this member leads an active view and has room in its Window. Carried-over slots take none of
+// that room, as far as SlotCapacity allows, so that the requests of a stall do not wait for their round.
 func (c *Core) CanPropose() bool {
-	next, window := c.NextSlot(), uint64(c.config.Window)
-	if next == c.view.plan.getLastSlot()+1 {
-		window = SlotCapacity
+	next, p := c.NextSlot(), &c.view.plan
+	lastSlot := max(c.checkpoint.Slot+uint64(c.config.Window), min(p.getLastSlot()+uint64(c.config.Window), p.checkpoint.Slot+SlotCapacity))
+	if next == p.getLastSlot()+1 {
+		lastSlot = c.checkpoint.Slot + SlotCapacity
 	}
-	return c.view.isActive && c.isLeader() && !c.isSkippedView() && next-c.checkpoint.Slot <= window
+	return c.view.isActive && c.isLeader() && !c.isSkippedView() && next <= lastSlot
 }
 
 // Propose assigns payload, which it retains, to the next slot. A view change may drop the proposal.

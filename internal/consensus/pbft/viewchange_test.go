@@ -1,6 +1,7 @@
 package pbft
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -34,6 +35,28 @@ func TestLateProposalCompletesAViewChange(t *testing.T) {
 	c.deliverMessage(1, delayed, 2)
 	if !next.IsActive() {
 		t.Errorf("member 2 holds every payload and has not started its view:\n%s", c.describeNodes())
+	}
+}
+
+func TestCarriedOverSlotsLeaveTheWindowOfTheNextLeaderFree(t *testing.T) {
+	c := startCluster(t, 4)
+	c.isDropped = func(_, _ *node, message Message) bool {
+		vote, isVote := message.(*Vote)
+		return isVote && vote.Phase == PhaseCommit
+	}
+	fillWindow := func(leader *node) (count int) {
+		for ; leader.core.CanPropose(); count++ {
+			c.propose(leader, fmt.Sprint(leader.config.Self, "-", count))
+		}
+		return count
+	}
+	window := fillWindow(c.getNode(1))
+	c.runFor(50 * time.Millisecond)
+	c.getNode(3).core.Complain()
+	c.getNode(4).core.Complain()
+	c.runUntil(50*time.Millisecond, c.getNode(2).core.CanPropose)
+	if count := fillWindow(c.getNode(2)); count != window {
+		t.Errorf("the next leader has proposed %d slots, expected %d:\n%s", count, window, c.describeNodes())
 	}
 }
 
