@@ -122,7 +122,11 @@ func (c *call) callRelays() {
 		r.isBypassing = true
 		c.callReplicas()
 	default:
-		c.scope.After(c.limitFallbackDelay(backoff.Draw(c.set.env.Random, stallDelay, 2*stallDelay)), c.handleStall)
+		delay := backoff.Draw(c.set.env.Random, stallDelay, 2*stallDelay)
+		if r.record.isStalled && now < r.record.lastStallAt+maxProbeDelay { // It probably repeats a call whose timeout has ended the wait.
+			delay = max(r.record.stalledSince+delay-now, minRelayHedgeDelay)
+		}
+		c.scope.After(c.limitFallbackDelay(delay), c.handleStall)
 	}
 }
 
