@@ -180,7 +180,10 @@ func (l *Loop) Go(class Class, work, done func()) {
 	}
 }
 
+// runBulkJobs lets the loop and the network readers run between jobs. Long work takes a time slice at each such yield, so
+// the next one is due only after as long as the last has taken. Otherwise that work would leave it one job per slice.
 func (l *Loop) runBulkJobs() {
+	var nextYieldAt time.Time
 	for {
 		l.mutex.Lock()
 		if len(l.bulkJobs) == 0 {
@@ -192,6 +195,9 @@ func (l *Loop) runBulkJobs() {
 		l.bulkJobs[0], l.bulkJobs = nil, l.bulkJobs[1:]
 		l.mutex.Unlock()
 		job()
-		runtime.Gosched() // let the loop and the network readers run between jobs
+		if yieldedAt := time.Now(); !yieldedAt.Before(nextYieldAt) {
+			runtime.Gosched()
+			nextYieldAt = yieldedAt.Add(2 * time.Since(yieldedAt))
+		}
 	}
 }

@@ -1,6 +1,9 @@
 package sched
 
 import (
+	"context"
+	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,4 +40,34 @@ func TestClientBacklogDelaysOtherCallbacksByOneTimeSlice(t *testing.T) {
 		go loop.Run(t.Context())
 		<-finished
 	})
+}
+
+// BenchmarkBulkJobsBesideLongWork runs jobs of 100 µs while other goroutines keep every processor busy, as a relay's
+// mirror does after the loss of a region.
+func BenchmarkBulkJobsBesideLongWork(b *testing.B) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	spin := func(duration time.Duration) {
+		for start := time.Now(); time.Since(start) < duration; {
+		}
+	}
+	var background, jobs sync.WaitGroup
+	ctx, cancel := context.WithCancel(b.Context())
+	for range 3 {
+		background.Go(func() {
+			for ctx.Err() == nil {
+				spin(time.Millisecond)
+			}
+		})
+	}
+	loop := NewLoop()
+	for range b.N {
+		jobs.Add(1)
+		loop.Go(Bulk, func() {
+			spin(100 * time.Microsecond)
+			jobs.Done()
+		}, nil)
+	}
+	jobs.Wait()
+	cancel()
+	background.Wait()
 }
