@@ -17,7 +17,7 @@ const (
 	// MaxChanges bounds the changes of one update of a Mirror, and so the work that a forged one can cause.
 	MaxChanges = 1 << 19
 
-	// A change takes changeCost bytes beside its value, for its path. The steps of an update may cost maxExcessCost more than twice its net changes.
+	// A change takes changeCost bytes beside its value, for its path. Those that a later step of their update undoes may cost maxExcessCost more than its net changes.
 	changeCost, maxExcessCost = 1 << 10, 512 << 10
 )
 
@@ -220,6 +220,9 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	if !m.IsComplete {
 		last = cmp.Or(m.GetLastKey(), new(trie.Key))
 	}
+	if onStep != nil && len(steps) > 1 {
+		editor.costs = map[trie.Key]int{}
+	}
 	for _, changes := range steps {
 		if changeCount += changes.Count(); changeCount > MaxChanges {
 			return nil, fmt.Errorf("update of a mirror has more than %d changes", MaxChanges)
@@ -251,7 +254,7 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	if !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < PageSize {
 		return nil, fmt.Errorf("page adds fewer than %d keys after %x", PageSize, *last)
 	}
-	if len(versions) > 0 && hasNetCost(m.Trie, next.Trie, (changeCount*changeCost+editor.valueLength-maxExcessCost)/2) {
+	if len(versions) > 0 && hasNetCost(m.Trie, next.Trie, editor.supersededCost-maxExcessCost) {
 		for _, version := range versions {
 			onStep(version)
 		}
@@ -261,6 +264,9 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 
 // hasNetCost reports whether the leaves that only one of base and next has cost at least minCost.
 func hasNetCost(base, next trie.Trie, minCost int) bool {
+	if minCost <= 0 {
+		return true
+	}
 	for _, pair := range [][2]trie.Trie{{next, base}, {base, next}} {
 		for _, value := range pair[0].ChangedSince(pair[1]) {
 			if minCost -= changeCost + len(value); minCost <= 0 {
@@ -268,19 +274,30 @@ func hasNetCost(base, next trie.Trie, minCost int) bool {
 			}
 		}
 	}
-	return minCost <= 0
+	return false
 }
 
 // A changeReader applies the changes of one update, whose values have valueLength bytes so far.
 type changeReader struct {
 	*trie.Editor
 	valueLength int
+	// costs, unless nil, has the cost of the last change of each key. supersededCost is that of the earlier ones.
+	costs          map[trie.Key]int
+	supersededCost int
+}
+
+func (r *changeReader) recordCost(key trie.Key, valueLength int) {
+	if r.costs != nil {
+		r.supersededCost += r.costs[key]
+		r.costs[key] = changeCost + valueLength
+	}
 }
 
 // applyChanges skips the keys above last, unless that is nil.
 func (r *changeReader) applyChanges(c *Changes, last *trie.Key) (err error) {
 	for _, key := range c.Deleted {
 		r.Delete(key)
+		r.recordCost(key, 0)
 	}
 	var reference, buffer []byte
 	input := c.Values
@@ -292,6 +309,7 @@ func (r *changeReader) applyChanges(c *Changes, last *trie.Key) (err error) {
 		}
 		if reference = bytes.Clone(buffer); last == nil || bytes.Compare(key[:], last[:]) <= 0 {
 			r.Set(key, reference)
+			r.recordCost(key, len(reference))
 		}
 	}
 	if len(input) > 0 {
