@@ -23,6 +23,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A relay's share of a replica, and signed refusals](relay-shares.md)
 - [Overload: serve the callers that still wait](overload.md)
 - [Distant regions: a load is a rate, not a count](distant-regions.md)
+- [The tail at peak churn, with two faulty replicas](latency-at-peak-churn.md)
 - [Sharing connections before a key is proved](connection-isolation.md)
 - [Replicas before clients](client-priority.md)
 - [Evidence files](evidence-format.md)
