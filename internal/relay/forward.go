@@ -101,6 +101,12 @@ func (f *forwarder) observeCommit(arrivedAt, sentAt time.Duration) {
 
 func (r *forwardedRequest) getCharge() int { return len(r.message.Request) + requestOverhead }
 
+// hasPriority reports whether r is a removal or a control request.
+func (r *forwardedRequest) hasPriority() bool {
+	request, err := schema.ParseRequest(r.message.Request)
+	return err == nil && request.Operation.Priority() != schema.PriorityService
+}
+
 // acceptRequest needs no enrolment, since a host enrols through it.
 func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 	session := c.session
@@ -121,7 +127,12 @@ func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 		if session.requests == nil {
 			session.requests = map[uint64]*forwardedRequest{}
 		}
-		session.requests[c.CallID], r.scope, r.job = r, f.host.Lifetime.NewChild(), f.window.addJob(r.account, r)
+		addJob := f.window.addJob
+		// An OpenIncarnation expires before its turn in a whole fleet's backlog. Only an idle account's request is parsed.
+		if f.window.queuedCount > 0 && f.window.accounts[r.account] == nil && r.hasPriority() {
+			addJob = f.window.addUrgentJob
+		}
+		session.requests[c.CallID], r.scope, r.job = r, f.host.Lifetime.NewChild(), addJob(r.account, r)
 		c.Reply(&protocol.Accepted{})
 	}
 }
@@ -134,8 +145,8 @@ func (f *forwarder) cancelRequest(r *forwardedRequest) {
 	f.stats.Cancelled++
 	r.isCancelled = true
 	r.call.session.forgetRequest(r.call.CallID)
-	switch request, err := schema.ParseRequest(r.message.Request); {
-	case err == nil && request.Operation.Priority() != schema.PriorityService:
+	switch {
+	case r.hasPriority():
 		r.scope.After(removalTimeout, func() { f.abortRequest(r) })
 	case r.job.isQueued() || f.isLoaded(r):
 		f.abortRequest(r)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"container/list"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -23,7 +24,9 @@ type fairWindow[T any] struct {
 
 	accounts map[string]*windowAccount
 	// turns holds each *windowAccount with a queued job, except for those that await the end of one of their own.
-	turns                     list.List
+	turns list.List
+	// urgentTurns replaces turns for the accounts whose only job has come from addUrgentJob. They go first.
+	urgentTurns               list.List
 	queuedCount, runningCount int
 	// sharedLoad counts the jobs, up to maxJobsPerTurn of each account.
 	sharedLoad int
@@ -36,8 +39,9 @@ type windowAccount struct {
 	runningCount, limit int
 	// load is its part of sharedLoad.
 	load int
-	// turn is nil unless the account is in turns.
-	turn *list.Element
+	// turn is nil unless the account is in turns or, if isUrgent is set, in urgentTurns.
+	turn     *list.Element
+	isUrgent bool
 }
 
 // A job is queued while it has an element, and otherwise runs until its account is nil.
@@ -75,6 +79,27 @@ func (w *fairWindow[T]) addJob(accountName string, value T) *job[T] {
 	return added
 }
 
+// addUrgentJob is addJob, but the first job of an account overtakes the others' backlog, until a second follows.
+func (w *fairWindow[T]) addUrgentJob(accountName string, value T) *job[T] {
+	isFirst := w.accounts[accountName] == nil
+	added := w.addJob(accountName, value)
+	if isFirst {
+		w.setTurn(added.account, &w.urgentTurns)
+	}
+	return added
+}
+
+// setTurn moves account to the end of turns, or out of both lists if that is nil.
+func (w *fairWindow[T]) setTurn(account *windowAccount, turns *list.List) {
+	if account.turn != nil { // Remove ignores an element of another list.
+		w.turns.Remove(account.turn)
+		w.urgentTurns.Remove(account.turn)
+	}
+	if account.turn, account.isUrgent = nil, turns == &w.urgentTurns; turns != nil {
+		account.turn = turns.PushBack(account)
+	}
+}
+
 // recordOutcome precedes the removal of a running job.
 func (j *job[T]) recordOutcome(hasSucceeded bool) {
 	if hasSucceeded {
@@ -103,26 +128,29 @@ func (w *fairWindow[T]) removeJob(removed *job[T]) {
 
 func (w *fairWindow[T]) updateAccount(account *windowAccount) {
 	switch hasQueued := account.queued.Len() > 0; {
-	case hasQueued && account.turn == nil:
-		account.turn = w.turns.PushBack(account)
-	case !hasQueued && account.turn != nil:
-		w.turns.Remove(account.turn)
-		account.turn = nil
+	case !hasQueued:
+		w.setTurn(account, nil)
+	case account.turn == nil || account.isUrgent:
+		w.setTurn(account, &w.turns)
 	}
 	load := min(account.queued.Len()+account.runningCount, maxJobsPerTurn)
 	if w.sharedLoad, account.load = w.sharedLoad+load-account.load, load; load == 0 {
 		delete(w.accounts, account.name)
 	}
-	if w.turns.Len() > 0 && w.runningCount < w.capacity {
+	if w.mayStartTurn() {
 		w.filling.Request(w.scheduler, w.fillWindow)
 	}
 }
 
+func (w *fairWindow[T]) mayStartTurn() bool {
+	return w.turns.Len()+w.urgentTurns.Len() > 0 && w.runningCount < w.capacity
+}
+
 func (w *fairWindow[T]) fillWindow() {
 	var started []*job[T]
-	for w.turns.Len() > 0 && w.runningCount < w.capacity {
-		account := w.turns.Remove(w.turns.Front()).(*windowAccount)
-		account.turn = nil
+	for w.mayStartTurn() {
+		account := cmp.Or(w.urgentTurns.Front(), w.turns.Front()).Value.(*windowAccount)
+		w.setTurn(account, nil)
 		mayStart := func() bool {
 			return account.queued.Len() > 0 && account.runningCount < min(account.limit, w.capacity-w.runningCount)
 		}
@@ -133,7 +161,7 @@ func (w *fairWindow[T]) fillWindow() {
 			w.queuedCount, w.runningCount = w.queuedCount-1, w.runningCount+1
 		}
 		if mayStart() {
-			account.turn = w.turns.PushBack(account)
+			w.setTurn(account, &w.turns)
 		}
 	}
 	for _, next := range started {

@@ -34,6 +34,27 @@ func TestOneAccountEarnsAtMostHalfOfTheWindow(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstJobOfAnIdleAccountCanBeUrgent(t *testing.T) {
+	clock := new(sched.Virtual)
+	var order []string
+	var window *fairWindow[string]
+	window = newFairWindow(clock, 1, func(started *job[string]) {
+		order = append(order, started.value)
+		clock.After(1, func() { window.removeJob(started) })
+	})
+	window.addJob("busy", "busy")
+	window.addJob("other", "other")
+	window.addUrgentJob("busy", "urgent of busy")
+	window.addUrgentJob("flooding", "first of two")
+	window.addUrgentJob("flooding", "second of two")
+	window.addUrgentJob("idle", "urgent")
+	window.removeJob(window.addUrgentJob("cancelling", "cancelled"))
+	clock.RunFor(100)
+	if expected := []string{"urgent", "busy", "other", "first of two", "urgent of busy", "second of two"}; !slices.Equal(order, expected) {
+		t.Errorf("the order is %q, expected %q", order, expected)
+	}
+}
+
 func TestWindowStartsEachJobOnceAndInItsAccountsOrder(t *testing.T) {
 	const capacity = 8
 	clock, random := new(sched.Virtual), rand.New(rand.NewPCG(1, 2))
