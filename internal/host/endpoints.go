@@ -81,6 +81,10 @@ func (c endpointCluster) GetHead(scope *sched.Scope, done func(*schema.Head, err
 	c.Reader.GetHead(scope, done)
 }
 
+func (c endpointCluster) GetLargerHead(scope *sched.Scope, size int64, done func(*schema.Head, error)) {
+	c.Reader.GetLargerHead(scope, size, done)
+}
+
 // GetStateVersion also consults the resolver, whose head is recent even if the host makes no request.
 func (c endpointCluster) GetStateVersion() uint16 {
 	if resolver := c.Lookups.GetResolver(); resolver != nil {

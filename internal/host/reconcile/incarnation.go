@@ -110,8 +110,13 @@ func (r *Reconciler) handleSessionFailure(err error, startedAt time.Duration) {
 	}
 	scope := r.enterState(stateReading)
 	r.failureCount, r.rejection = r.failureCount+1, nil
-	scope.After(r.computeRetryDelay(r.failureCount, startedAt), func() { r.readIncarnation(r.Cluster.GetHead) })
-	if errors.Is(err, submit.ErrObsolete) {
+	getHead, isObsolete := r.Cluster.GetRecentHead, errors.Is(err, submit.ErrObsolete)
+	if isObsolete {
+		getHead = r.getHeadAfterListing
+	} else if submit.FindRejection(err) != nil {
+		getHead = r.Cluster.GetHead
+	}
+	if scope.After(r.computeRetryDelay(r.failureCount, startedAt), func() { r.readIncarnation(getHead) }); isObsolete {
 		return
 	}
 	r.Logger.Warn("cannot open an incarnation, without which no endpoint of this process resolves", "error", err)
@@ -124,6 +129,11 @@ func (r *Reconciler) handleSessionFailure(err error, startedAt time.Duration) {
 		r.rejection = rejected
 		r.stateChanges.Publish(struct{}{})
 	}
+}
+
+// getHeadAfterListing follows a refusal which shows that the log has changed since the last listing.
+func (r *Reconciler) getHeadAfterListing(scope *sched.Scope, done func(*schema.Head, error)) {
+	r.Cluster.GetLargerHead(scope, r.minLogSize, done)
 }
 
 // readIncarnation decides the next state from a listing that is not older than the result of getHead. Since

@@ -192,7 +192,7 @@ func (r *Reconciler) handleJobFailure(rec *record, target *Endpoint, err error, 
 	refusal := findRefusal(err)
 	switch {
 	case refusal.Code == schema.IncarnationEnded && r.state == stateLive:
-		r.readIncarnation(r.Cluster.GetHead)
+		r.readIncarnation(r.getHeadAfterListing)
 		return
 	case refusal.Code == schema.QuotaExceeded && target == nil:
 		r.deferReleases(submit.GetQuotaDelay(&refusal), err)

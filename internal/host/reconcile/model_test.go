@@ -53,6 +53,8 @@ type model struct {
 	// entries describes each committed request, and submitCount counts those that were sent.
 	entries     []string
 	submitCount int
+	// pollCount counts the calls of GetHead.
+	pollCount int
 	// isUnavailable holds every call. IsLosingReceipts commits requests without a reply.
 	isUnavailable, isLosingReceipts bool
 	// refuse, unless nil, may refuse an operation.
@@ -129,11 +131,19 @@ func (m *model) makeHead() *schema.Head {
 }
 
 func (m *model) GetRecentHead(scope *sched.Scope, done func(*schema.Head, error)) {
-	m.GetHead(scope, done)
+	m.serve(scope, func() { done(m.makeHead(), nil) }, func() { done(nil, m.NewWaitError(scope.Err(), 0)) })
 }
 
 func (m *model) GetHead(scope *sched.Scope, done func(*schema.Head, error)) {
-	m.serve(scope, func() { done(m.makeHead(), nil) }, func() { done(nil, m.NewWaitError(scope.Err(), 0)) })
+	m.pollCount++
+	m.GetRecentHead(scope, done)
+}
+
+func (m *model) GetLargerHead(scope *sched.Scope, size int64, done func(*schema.Head, error)) {
+	if m.logSize <= size {
+		m.t.Errorf("the process awaits a head above size %d, and the log has %d entries", size, m.logSize)
+	}
+	m.GetRecentHead(scope, done)
 }
 
 func (m *model) GetStateVersion() uint16         { return m.stateVersion }

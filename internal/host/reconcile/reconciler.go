@@ -41,9 +41,11 @@ type Page struct {
 // A Cluster is the Reconciler's access to the replicas. Each done runs once, also if scope is cancelled.
 type Cluster interface {
 	heartbeat.Cluster
-	// GetRecentHead may return the head of one replica. GetHead returns one that is not older than its call.
+	// GetRecentHead may return the head of one replica. GetHead returns one that is not older than its call, and dials
+	// every member for it. GetLargerHead returns one above size, through the relays if those can.
 	GetRecentHead(scope *sched.Scope, done func(*schema.Head, error))
 	GetHead(scope *sched.Scope, done func(*schema.Head, error))
+	GetLargerHead(scope *sched.Scope, size int64, done func(*schema.Head, error))
 	// GetStateVersion returns the version of the latest head of any request or name sync.
 	GetStateVersion() uint16
 	ReadPage(scope *sched.Scope, call *protocol.GetRegistrations, done func(Page, error))

@@ -338,6 +338,22 @@ func TestOutageBoundsTheRequestsAndTheHeartbeats(t *testing.T) {
 	}
 }
 
+// A poll dials every member, and a whole fleet has the same backlog or the same mark.
+func TestTimeoutOrMarkCausesNoPollOfTheMembers(t *testing.T) {
+	m := newModel(t)
+	m.isUnavailable = true
+	r := m.startAgent("a=x")
+	m.RunFor(2 * requestTimeout)
+	m.isUnavailable = false
+	m.requireEntries("OpenIncarnation", "Register a x")
+	m.markDown("agent")
+	m.startIdentity(r, "b", "x")
+	m.requireEntries("OpenIncarnation", "Issue b x")
+	if m.pollCount > 0 {
+		t.Errorf("the process has polled the members %d times, expected 0", m.pollCount)
+	}
+}
+
 func TestHeartbeatsPassTwoSilentReplicasAndEndWithTheProcess(t *testing.T) {
 	for _, silentCount := range []int{0, 2} {
 		m := newModel(t)

@@ -218,7 +218,7 @@ func (c *call) submitOperation() {
 		c.finishRequest(c.rec, q, receipt)
 		isEnded := peers.IsRejected(err, schema.IncarnationEnded)
 		if isEnded && stateScope.Err() == nil {
-			c.readIncarnation(c.Cluster.GetHead)
+			c.readIncarnation(c.getHeadAfterListing)
 		}
 		if isEnded || errors.Is(err, submit.ErrObsolete) {
 			c.start()
