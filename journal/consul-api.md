@@ -20,8 +20,11 @@ Making the listener imply a mirror would give one to each Nomad client. So the f
 
 ## Blocking queries
 
-The resolver allows 2,047 watches, and a service needs three sections. So no query has a watch: one goroutine checks the resolver's head every 20 ms while any is blocked, and then each query looks its service up again, which is a memory
+The resolver allows 2,047 watches, and a service needs three sections. So no query has a watch: one goroutine waits for the resolver's next head while any is blocked, and then each query looks its service up again, which is a memory
 read. The first one rebuilds the result for the others. The index is the log size at which the agent first saw a result. A query blocks only if its index is equal, so one from another agent or from before a restart gets an answer at once.
+
+That goroutine first polled every 20 ms, and each query encoded its own response. With a channel of the resolver, and each instance encoded once, the p99 of 1,000 queries fell from 103, 117 and 132 ms
+to 75, 79 and 91 ms, and the median from 48-55 to 33-40 ms (`tools/agentbench/run`, alternating runs). The two changes were not measured apart. The figure includes the client, one process that reads 1,000 responses.
 
 ## Registrations
 
@@ -29,5 +32,7 @@ Consul answers once its local file is written, and a refusal of its servers show
 An ID is unique only on its node and can have 150 characters, so the instance is random and the ID travels as metadata, under the prefix that Consul reserves. So does `warning`, which is in DNS and not `passing`.
 
 Clients send every field that they know, mostly empty. Refusing unknown fields would refuse them all, and ignoring them would drop a script check or a sidecar silently. Empty ones are removed, and the rest is decoded strictly.
+That still ignored known fields without an effect, such as `Method` on a TTL check, and the first of two spellings. Each field is now decoded by itself, and a struct tag gives its types of check.
+`Timeout` stays allowed with a TTL, since Nomad sends it for a script. Go's `ServeMux` redirected the ID `a//b` to `a/b`, which is another service, so the ID is escaped before the routing.
 
 No certificate means no renewal to extend the lease, so the registry repeats each endpoint three times per lifetime. It takes that from the CRL, which it has verified and which is logged again at each change of the parameter.

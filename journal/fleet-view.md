@@ -27,9 +27,22 @@ A median of each count would need no trust, but honest members scan different st
 | An index beside the state | a second structure to keep through snapshots and recoveries |
 | **Scan a pinned view, off the event loop** | 0.2 s for a million instances |
 
-The scan reads two fields of each encoded record, and decodes only those that may be overdue. A search by address takes 0.3 s.
-Both are from `go test ./internal/state -run - -bench FleetScans -instances 1000000`, on a loaded machine. A summary is reused for
+The scan reads the fields of each encoded record in place. The first one decoded every record that might be overdue or matched, and a search then sorted all matches. The benchmark had no such case,
+although a controller's host has most instances of a fleet, and the page matters most when every renewal fails. A search now keeps only its page, and the next one starts after a name instead of an offset.
+
+| A million instances | Before, on an overloaded machine | Now, on an idle one |
+|---|---|---|
+| Summary | 0.29 s | 0.24 s |
+| Summary if all are overdue | 4.7 s, 676 MB allocated | 0.77 s, 41 MB |
+| Search for an address | 0.59 s | 0.24 s |
+| Search for the host of all, without its sort or page | 2.3 s, 554 MB | 0.20 s, none |
+
+These are single runs of `GOMAXPROCS=4 go test ./internal/state -run - -bench FleetScans -benchtime 3x -instances 1000000`; only the allocations compare exactly. A summary is reused for
 20 µs per record, which holds a page that reloads itself, or a scraper, to about 2% of a core.
+
+A short certificate counted as overdue late, for three reasons. Its end in log age omits the backdating, which is up to a fifth of it. The age of an idle log does not advance. And its lifetime was estimated from the
+lease, which a later `Register` extends. The scan now compares `NotAfter` with the clock, and each replica keeps the age of the log by its size, once a second. A field in the record would
+also cover the certificates from before a replica's start, at the price of a state rule for a report.
 
 A certificate is overdue only if a live process holds its instance. Otherwise every certificate from `septet cert issue`, and every
 dead host's, would raise the alert.

@@ -76,5 +76,12 @@ That also gives the roots to clusters without ClusterTrustBundles. HTTP serves C
 - kustomize merges container ports by number, and dropped UDP beside TCP.
 
 k8s.io/api has no `v1alpha1` PodCertificateRequest any more, and cert-manager's types need other library versions. Both are read as unstructured JSON into one struct.
-conda-forge has Kubernetes 1.34.3, so CI runs `v1alpha1`. The tests without a kubelet also passed with `v1`, on kube-apiserver 1.37.2, built from `k8s.io/kubernetes` with its staging
-modules replaced by their v0.37.2 and put first in `PATH`. No kubelet of that version was run, and `v1beta1` ran on neither.
+conda-forge's newest Kubernetes is 1.34.3, so CI runs `v1alpha1`, and checks the status for `v1` against the published type. `.ci/run kubernetes-v1` builds 1.37.2 from its Go modules, which took
+22 minutes on four threads of an overloaded machine. Every test passed on that, with `v1` and its kubelet. `v1beta1` has not run.
+
+A second reading of the election, the join and the RSA issuer found [one bug](bugs/endpoints/kubernetes-successor-with-outdated-watch.md), and no way to another namespace's identity.
+
+## Open
+
+- Make `v1` the default of CI once conda-forge has Kubernetes 1.37.
+- After an outage of the API server, a leader's watches reconnect with client-go's backoff, so a removal can take up to a minute instead of 5 s.

@@ -19,6 +19,7 @@ import (
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -35,6 +36,8 @@ type callerKey struct{}
 type claimServer struct {
 	*agent
 	lifetime context.Context
+	// releasedClaims maps the name of each claim that has ended within names.MaxStaleness to its *config.Service.
+	releasedClaims sync.Map
 }
 
 // serveClaims is the component that gives instances to the processes that the [[claim]] rules allow.
@@ -42,7 +45,7 @@ func (a *agent) serveClaims(ctx context.Context) error {
 	if a.host.Agent.APISocket == "" {
 		return nil
 	}
-	s, routes := &claimServer{a, ctx}, http.NewServeMux()
+	s, routes := &claimServer{agent: a, lifetime: ctx}, http.NewServeMux()
 	routes.HandleFunc("POST "+claimapi.ClaimsPath, s.handleClaim)
 	routes.HandleFunc("POST "+claimapi.WorkloadAPIPath, s.handleWorkloadAPI)
 	server := &http.Server{
@@ -155,6 +158,8 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 			update := s.instances.newUpdate(claimSource)
 			update.Remove(name)
 			_ = update.Commit(s.lifetime) // A removal does not fail.
+			s.releasedClaims.Store(name, &service)
+			time.AfterFunc(names.MaxStaleness, func() { s.releasedClaims.CompareAndDelete(name, &service) })
 		}
 	}()
 	replacedErr := refuseClaim(http.StatusConflict, "instance %s is in the agent's configuration", name)
@@ -195,7 +200,11 @@ func (s *claimServer) checkForeignEndpoint(ctx context.Context, name schema.Inst
 	if claimapi.IsGeneratedID(name.Instance) {
 		return nil
 	}
-	address, err := s.client.FindForeignEndpoint(ctx, name)
+	var releasedAddress string
+	if released, isRecent := s.releasedClaims.Load(name); isRecent {
+		releasedAddress = released.(*config.Service).Address
+	}
+	address, err := s.client.FindForeignEndpoint(ctx, name, releasedAddress)
 	if address != "" {
 		return refuseClaim(http.StatusConflict, "instance %s already has the endpoint %s; choose another ID, or end its process or use `septet name deregister`", name, address)
 	}

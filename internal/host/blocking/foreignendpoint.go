@@ -14,7 +14,8 @@ const listingVersion = 4
 
 // FindForeignEndpoint returns the address under which name is a member of its service, unless this process holds name. It returns
 // "" on the word of a fresh lookup, and an address only if the log had it at the call. It waits while there is no quorum.
-func (c *Client) FindForeignEndpoint(ctx context.Context, name schema.InstanceName) (string, error) {
+// ReleasedAddress, unless empty, is one that this process has released so recently that a fresh lookup may still show it.
+func (c *Client) FindForeignEndpoint(ctx context.Context, name schema.InstanceName, releasedAddress string) (string, error) {
 	var latest *schema.Head
 	for {
 		var isHeld, hasListing bool
@@ -24,7 +25,7 @@ func (c *Client) FindForeignEndpoint(ctx context.Context, name schema.InstanceNa
 		answer, err := c.awaitFirstAnswer(ctx, Query{Service: name.Service, Instance: name.Instance})
 		switch {
 		case err != nil:
-		case len(answer.Endpoints) == 0 || answer.Head.Seal.StateVersion < listingVersion:
+		case len(answer.Endpoints) == 0 || answer.Endpoints[0].Address == releasedAddress || answer.Head.Seal.StateVersion < listingVersion:
 			return "", nil
 		case latest == nil:
 			latest, err = c.GetHead(ctx)
