@@ -87,7 +87,7 @@ type service struct {
 // NewServer returns a server of the instances in index, for connections whose remote address is a unixsocket.Caller.
 func NewServer(index *Index) *grpc.Server {
 	server := grpc.NewServer(grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.MaxRecvMsgSize(maxRequestSize),
-		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout))
+		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout), grpc.ForceServerCodecV2(newListSharingCodec()))
 	workload.RegisterSpiffeWorkloadAPIServer(server, service{index: index})
 	return server
 }
