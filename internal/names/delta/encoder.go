@@ -131,7 +131,7 @@ func (e *encoder) enterNode(n trie.Node, c cursor, base baseNode[trie.Node], has
 // followRank returns the rank in next of the leaf that has rank in base, or a near one. It reads only nodes that the two do not share.
 func followRank(base, next trie.Node, rank int) int {
 	skippedCount := 0
-	for !base.IsSame(next) && !base.IsLeaf() && base.Depth() == next.Depth() && base.Key() == next.Key() {
+	for !base.IsSame(next) && !base.IsLeaf() && base.Depth() == next.Depth() {
 		side := 0
 		if leftCount := base.Child(0).LeafCount(); rank >= leftCount {
 			side, rank, skippedCount = 1, rank-leftCount, skippedCount+next.Child(0).LeafCount()

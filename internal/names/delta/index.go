@@ -18,9 +18,6 @@ type Encoder struct {
 	entries []entry
 	hashes  []schema.Hash
 	nodes   []nodePair
-	// windowEntries and windowNodes are the same for the nodes within large services.
-	windowEntries []windowEntry
-	windowNodes   []nodePair
 }
 
 type nodePair struct{ base, next trie.Node }
@@ -30,7 +27,6 @@ type entry struct {
 	// prefix is the first word of the key.
 	prefix uint64
 	// firstChild is the index of the first of two adjacent entries, or 0 until they are needed.
-	// For the root of a large service, it is 1 more than the index of its windowEntry.
 	firstChild uint32
 	// The lowest bitCount of bits are the encoding of the node. BitCount is 0 unless it is a changed inner node with the
 	// prefix of its base node, above wordBits.
@@ -42,8 +38,7 @@ type entry struct {
 // Reset makes the Encoder retain no trie.
 func (x *Encoder) Reset() {
 	clear(x.nodes)
-	clear(x.windowNodes)
-	*x = Encoder{entries: x.entries[:0], hashes: x.hashes[:0], nodes: x.nodes[:0], windowEntries: x.windowEntries[:0], windowNodes: x.windowNodes[:0]}
+	*x = Encoder{entries: x.entries[:0], hashes: x.hashes[:0], nodes: x.nodes[:0]}
 }
 
 func (x *Encoder) useVersions(base, next trie.Trie) {
@@ -82,8 +77,6 @@ func (e *encoder) encodeEntry(index uint32, first, end, knownBits int) {
 		case first == end:
 			e.writeBits(0, 1)
 			e.output = appendHash(e.output, x.hashes[index])
-			return
-		case current.bitCount == 0 && first+1 == end && e.encodeSample(index, first):
 			return
 		case current.bitCount == 0:
 			c := makeRangeCursor(first, end)

@@ -2,7 +2,6 @@ package delta
 
 import (
 	"bytes"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -148,44 +147,6 @@ func TestSampleWithoutOffsetsHasTheEncodingOfStateVersion3(t *testing.T) {
 		encoded := wire.Marshal(&sample)
 		if err := wire.Unmarshal(encoded, &decoded); err != nil || decoded != sample || string(encoded[len(sample.Path):]) != expected {
 			t.Errorf("%+v is encoded as %x, and decoded as %+v with error %v", sample, encoded, decoded, err)
-		}
-	}
-}
-
-// A changed selection takes the general path of the encoder, and the index serves only unchanged ones.
-func TestIndexGivesTheDeltaOfTheGeneralPath(t *testing.T) {
-	t.Parallel()
-	var indexed Encoder
-	for seed := range uint64(60) {
-		random, m := rand.New(rand.NewPCG(seed, 9)), &model{values: map[trie.Key][]byte{}}
-		m.editRandomly(random, 100+int(seed)*10)
-		selection := NewSelection(slices.Concat(testSamples, offsetSamples)[seed%6])
-		for range 1 + seed%8 { // Only services that differ in their first word have an entry of their own.
-			selection = selection.Update([]Selector{{trie.NewPrefix(generateKey(random), nametrie.ServiceBits), true}}, nil)
-		}
-		editor := m.Edit()
-		for key := range m.values {
-			if key[wordBits/8]|key[prefixLength-1] != 0 && seed%3 > 0 {
-				delete(m.values, key)
-				editor.Delete(key)
-			}
-		}
-		m.Trie = editor.Commit()
-		for range 20 {
-			base := Version{m.Trie, selection, Offsets([]byte{byte(random.IntN(5) - 2), byte(random.IntN(3))})}
-			editor = m.Edit()
-			for _, key := range slices.SortedFunc(maps.Keys(m.values), compareKeys) {
-				if key[prefixLength+random.IntN(2)] ^= byte(random.Uint32()); random.IntN(40) == 0 {
-					m.values[key] = append(key[:], 1)
-					editor.Set(key, m.values[key])
-				}
-			}
-			m.Trie = editor.Commit()
-			next, withoutWords := Version{Trie: m.Trie, Selection: selection}, Selection{sample: selection.sample, selectors: selection.selectors}
-			actual, _ := indexed.appendDelta(nil, xorCodec{}, &base, &next, 16<<20)
-			if expected := mustEncode(t, Version{base.Trie, withoutWords, base.Offsets}, Version{Trie: m.Trie, Selection: withoutWords}); !bytes.Equal(actual, expected) {
-				t.Fatalf("seed %d: delta is %x, expected %x", seed, actual, expected)
-			}
 		}
 	}
 }
