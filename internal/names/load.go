@@ -36,6 +36,9 @@ func (s *Server) isSaturated() bool {
 	return s.sessionCount >= minResolverCount && (s.getQueueDelay() > maxQueueDelay || s.config.IsCongested())
 }
 
+// HasRoom reports whether a resolver that has relays may come here instead. One host counts once.
+func (s *Server) HasRoom() bool { return s.shares.Len() < minResolverCount }
+
 // chooseInterval returns the interval for a resolver whose reply has waited for queueDelay. If it returns that much later, it
 // finds the queue empty or no longer, so resolvers that have arrived together spread by themselves.
 func (s *Server) chooseInterval(queueDelay time.Duration) time.Duration {

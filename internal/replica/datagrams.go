@@ -47,15 +47,22 @@ func (p *process) serveDatagrams(address net.Addr) *datagramService {
 	}
 	s.close = func() { _ = socket.Close() }
 	context.AfterFunc(p.ctx, s.close)
-	p.background.Go(func() { answerDatagrams(socket, s.recordRows, s.getLoad) })
+	p.background.Go(func() { answerDatagrams(socket, s.recordRows, s.answerProbe) })
 	return s
 }
 
-func (s *datagramService) getLoad() protocol.Load {
+// answerProbe returns nil unless payload is a load probe or a dial probe.
+func (s *datagramService) answerProbe(payload []byte, sender net.Addr) []byte {
 	if !s.isNodeOpen.Load() {
-		return protocol.LoadUnavailable
+		return protocol.AnswerLoadProbe(payload, protocol.LoadUnavailable)
 	}
-	return s.node.GetLoad()
+	if answer := protocol.AnswerLoadProbe(payload, s.node.GetLoad()); answer != nil {
+		return answer
+	}
+	return protocol.AnswerDialProbe(payload, func() bool {
+		address, _ := sender.(*net.UDPAddr)
+		return s.node.GrantDial(fairshare.GetSource(net.TCPAddrFromAddrPort(address.AddrPort())).String())
+	})
 }
 
 // recordRows returns nil if the replica stops.
@@ -89,7 +96,7 @@ func listenForDatagrams(address *net.UDPAddr) (net.PacketConn, error) {
 
 // answerDatagrams returns once socket is closed. It reads on while recordRows waits for the loop, since the kernel's default
 // buffer holds 10 ms of a large fleet's datagrams.
-func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.HeartbeatRow) []protocol.HeartbeatAck, getLoad func() protocol.Load) {
+func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.HeartbeatRow) []protocol.HeartbeatAck, answerProbe func([]byte, net.Addr) []byte) {
 	batches, received := ipv4.NewPacketConn(socket), make([]ipv4.Message, datagramBatchSize) // Its batch calls serve both families.
 	for index := range received {
 		received[index] = ipv4.Message{Buffers: [][]byte{make([]byte, heartbeat.MaxDatagramLength)}, OOB: ipv6.NewControlMessage(ipv6.FlagDst)}
@@ -109,7 +116,7 @@ func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.Heartbeat
 			payload, answer := message.Buffers[0][:message.N], ipv4.Message{Addr: message.Addr, OOB: slices.Clone(message.OOB[:message.NN])}
 			if column := heartbeat.ParseDatagram(payload); column != nil {
 				queue <- queuedColumn{column, answer}
-			} else if load := protocol.AnswerLoadProbe(payload, getLoad()); load != nil {
+			} else if load := answerProbe(payload, message.Addr); load != nil {
 				answer.Buffers = [][]byte{load}
 				answers = append(answers, answer)
 			}

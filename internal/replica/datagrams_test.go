@@ -27,7 +27,7 @@ func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
 				acks = append(acks, protocol.HeartbeatAck{row[0]})
 			}
 			return acks
-		}, func() protocol.Load { return protocol.LoadLight })
+		}, func(payload []byte, _ net.Addr) []byte { return protocol.AnswerLoadProbe(payload, protocol.LoadLight) })
 		conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", fmt.Sprint(addresses[1], ":", socket.LocalAddr().(*net.UDPAddr).Port)))
 		t.Cleanup(func() { _ = conn.Close() })
 		testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -54,7 +54,7 @@ func TestSocketIsReadWhileRowsWaitForTheLoop(t *testing.T) {
 		close(waiting)
 		<-t.Context().Done()
 		return nil
-	}, func() protocol.Load { return protocol.LoadHeavy })
+	}, func(payload []byte, _ net.Addr) []byte { return protocol.AnswerLoadProbe(payload, protocol.LoadHeavy) })
 	conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", socket.LocalAddr().String()))
 	t.Cleanup(func() { _ = conn.Close() })
 	testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))

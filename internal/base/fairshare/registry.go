@@ -36,3 +36,10 @@ func (r *Registry[K, V]) Acquire(key K, create func() V) (value V, release func(
 		}
 	}
 }
+
+// Len returns the number of keys that have a user.
+func (r *Registry[K, V]) Len() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.entries)
+}

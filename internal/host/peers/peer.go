@@ -2,6 +2,7 @@ package peers
 
 import (
 	"errors"
+	"time"
 
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/schema"
@@ -19,6 +20,8 @@ type Peer struct {
 	loggedMember *schema.Member
 	// connection is the latest, which may have failed, or nil.
 	connection *Connection
+	// declinedUntil ends the effect of a declined dial probe.
+	declinedUntil time.Duration
 }
 
 // NewRelay returns a Peer for a relay that the Set does not choose by itself.

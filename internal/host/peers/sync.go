@@ -1,6 +1,10 @@
 package peers
 
 import (
+	"cmp"
+	"time"
+
+	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
@@ -35,7 +39,41 @@ func (syncTransport) ExtendChain(server *Peer, done func(error)) {
 }
 
 func (syncTransport) Sync(server *Peer, payload []byte, done func([]byte, error)) {
-	scope := server.set.env.Lifetime.WithTimeout(silenceTimeout)
-	done = env.CloseBefore(scope, done)
-	trust.CallPeer(scope, server.Connect(), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
+	sendSync := func() {
+		scope := server.set.env.Lifetime.WithTimeout(silenceTimeout)
+		done := env.CloseBefore(scope, done)
+		trust.CallPeer(scope, server.Connect(), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
+	}
+	if server.isRelay || !server.set.HasRelays() || server.getConnectionState() != calling.Disconnected {
+		sendSync()
+	} else {
+		server.askForDial(env.ThenRun(done, sendSync))
+	}
+}
+
+const (
+	// A replica that has not answered a dial probe within dialProbeTimeout is dialled, since datagrams may be blocked.
+	dialProbeTimeout = 200 * time.Millisecond
+	// One that has declined is asked again after once to twice declineDuration.
+	declineDuration = 8 * time.Second
+)
+
+var errDialDeclined = protocol.RefuseFor(declineDuration, schema.Overloaded, "replica takes no further host that has relays")
+
+// askForDial calls done, after it has returned, with nil unless the replica declines a connection for syncs. A liar can decline only its own.
+func (p *Peer) askForDial(done func(error)) {
+	e := p.set.env
+	if e.Now() < p.declinedUntil {
+		e.After(0, func() { done(errDialDeclined) })
+		return
+	}
+	scope, nonce := e.Lifetime.WithTimeout(dialProbeTimeout), e.Random.Uint64()
+	var err error
+	scope.OnCancel(func() { done(cmp.Or(e.Lifetime.Err(), err)) })
+	p.set.config.Network.SendDatagram(scope, p.address, protocol.EncodeDialProbe(nonce), func(answer []byte) {
+		if load, isValid := protocol.ParseLoadAnswer(answer, nonce); isValid && load == protocol.LoadHeavy {
+			err, p.declinedUntil = errDialDeclined, e.Now()+backoff.Draw(e.Random, declineDuration, 2*declineDuration)
+		}
+		scope.Close()
+	})
 }

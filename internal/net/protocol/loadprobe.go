@@ -10,6 +10,8 @@ import (
 const (
 	loadProbePrefix = "load"
 	loadNonceLength = 8
+	// A dial probe has dialProbePrefix instead. It asks for a connection for syncs, which the answer LoadHeavy declines.
+	dialProbePrefix = "dial"
 )
 
 // A Load is a replica's answer to a load probe.
@@ -30,13 +32,32 @@ func EncodeLoadProbe(nonce uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(loadProbePrefix), nonce)
 }
 
+// EncodeDialProbe returns the dial probe with nonce.
+func EncodeDialProbe(nonce uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(dialProbePrefix), nonce)
+}
+
 // AnswerLoadProbe returns nil unless payload is a load probe.
 func AnswerLoadProbe(payload []byte, load Load) []byte {
-	nonce, hasPrefix := bytes.CutPrefix(payload, []byte(loadProbePrefix))
+	return answerProbe(payload, loadProbePrefix, func() Load { return load })
+}
+
+// AnswerDialProbe returns nil unless payload is a dial probe, and only then calls grantDial.
+func AnswerDialProbe(payload []byte, grantDial func() bool) []byte {
+	return answerProbe(payload, dialProbePrefix, func() Load {
+		if grantDial() {
+			return LoadLight
+		}
+		return LoadHeavy
+	})
+}
+
+func answerProbe(payload []byte, prefix string, getLoad func() Load) []byte {
+	nonce, hasPrefix := bytes.CutPrefix(payload, []byte(prefix))
 	if !hasPrefix || len(nonce) != loadNonceLength {
 		return nil
 	}
-	return append(bytes.Clone(nonce), byte(load))
+	return append(bytes.Clone(nonce), byte(getLoad()))
 }
 
 // ParseLoadAnswer reports whether answer belongs to the probe with nonce.

@@ -37,7 +37,10 @@ func (n *Node) GetLoad() protocol.Load { return protocol.Load(n.loadMeter.load.L
 
 func (n *Node) startLoadMeter() {
 	n.loadMeter.logSize, n.loadMeter.sampledAt = n.committer.GetSize(), n.scheduler.Now()
-	sched.Every(n.scheduler, loadSampleInterval, func() { n.loadMeter.load.Store(uint32(n.sampleLoad())) })
+	sched.Every(n.scheduler, loadSampleInterval, func() {
+		n.loadMeter.load.Store(uint32(n.sampleLoad()))
+		n.dialGrants.setFull(!n.names.HasRoom())
+	})
 }
 
 func (n *Node) sampleLoad() protocol.Load {

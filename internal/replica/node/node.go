@@ -116,6 +116,7 @@ type Node struct {
 	checkpointReads checkpointReads
 	lag             lagDetector
 	loadMeter       loadMeter
+	dialGrants      dialGrants
 
 	activationTimers activationTimers
 

@@ -40,6 +40,9 @@ func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte 
 	if answer := protocol.AnswerLoadProbe(payload, cmp.Or(p.replica.ClaimedLoad, p.node.GetLoad())); answer != nil {
 		return [][]byte{answer}
 	}
+	if answer := protocol.AnswerDialProbe(payload, func() bool { return p.replica.ClaimedLoad != protocol.LoadHeavy && p.node.GrantDial(key.String()) }); answer != nil {
+		return [][]byte{answer}
+	}
 	return heartbeat.AnswerDatagrams([]*heartbeat.Column{heartbeat.ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) (acks []protocol.HeartbeatAck) {
 		session := p.inbox.NewSession(key, func(frame protocol.Frame) {
 			acks = make([]protocol.HeartbeatAck, len(rows))

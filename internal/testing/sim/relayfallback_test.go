@@ -2,12 +2,14 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -91,4 +93,32 @@ func measureWithheldRenewal(t *testing.T, cluster *Cluster, workload *Workload) 
 	identity.Renew()
 	require(t, cluster.RunUntil(10*time.Minute, "the certificate is renewed", func() bool { return identity.GetCredential() != held }))
 	return cluster.Now() - start
+}
+
+// All relays are silent for a moment, as if their machines were saturated. The replicas have no room for the fleet, or two of them say so.
+func TestSyncsDialNoReplicaThatDeclines(t *testing.T) {
+	for _, declinerCount := range []int{2, 7} {
+		t.Run(fmt.Sprint(declinerCount), func(t *testing.T) {
+			cluster, workload := bootWithRelays(t, 0, 0, 1)
+			require(t, workload.Drain(time.Minute))
+			for _, replica := range cluster.Replicas[:declinerCount] {
+				replica.ClaimedLoad = protocol.LoadHeavy
+			}
+			isSilent := true
+			for _, r := range cluster.Relays {
+				r.FilterReply = func(call, reply protocol.Message) protocol.Message {
+					if _, isSync := call.(*protocol.Sync); isSync && isSilent {
+						return nil
+					}
+					return reply
+				}
+			}
+			require(t, cluster.RunFor(20*time.Second))
+			if isServed := declinerCount == 2; isServed != (workload.FailedLookups == 0) || isServed != (workload.ReplicaDialCount > 0) {
+				t.Errorf("%d lookups have failed after %d dials of replicas, expected either only if all decline", workload.FailedLookups, workload.ReplicaDialCount)
+			}
+			isSilent = false
+			require(t, cluster.RunUntil(names.MaxStaleness, "the resolver is fresh", func() bool { return workload.resolver.Status().TTL > 0 }))
+		})
+	}
 }
