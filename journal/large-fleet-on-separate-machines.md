@@ -11,3 +11,6 @@ One 32-core machine runs the [large fleet](large-fleet.md), but is saturated, so
 5. Does a real power loss under load keep every entry that has a receipt?
 
 The smallest cluster gives each replica its 4 cores, each of the 18 relays and 18 shards its 2, and every machine one more for the network, which is a tunnel in user space: 145 cores with the coordinator.
+
+That cluster leaves one question: do the relays serve 100,000 resolvers, rather than 2,000, within 100 cores? A resolver took 2 ms a second and 6 MB in a shard, and 17 kB/s from a relay,
+and a tunnel carries about 40 MB/s. So this needs 48 relays of 3 cores and 48 machines of 8 for hosts: 569 cores, for one run.
