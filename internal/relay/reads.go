@@ -22,6 +22,8 @@ import (
 const (
 	// maxUpstreamReads is half of the log reads that a replica allows one account.
 	maxUpstreamReads = 32
+	// maxUpstreamListings serves the two listings of 5,000 hosts in 8 s, if loaded replicas take 200 ms for each.
+	maxUpstreamListings = 256
 	// maxWaitingReads bounds the calls that await a fetch, and the cached replies.
 	maxWaitingReads = 1 << 16
 	fetchTimeout    = 3 * time.Second
@@ -37,10 +39,10 @@ const (
 type readCache struct {
 	host *host.Host
 	// entries is indexed by the encoded call.
-	entries map[string]*readEntry
-	window  *fairWindow[*readEntry]
-	waiting fairshare.Budget[string]
-	stats   ReadStats
+	entries                  map[string]*readEntry
+	logWindow, listingWindow *fairWindow[*readEntry]
+	waiting                  fairshare.Budget[string]
+	stats                    ReadStats
 }
 
 // ReadStats counts the calls for receipts, proofs and registrations, and those of them that have caused a fetch.
@@ -49,8 +51,9 @@ type ReadStats struct{ Calls, Fetches uint64 }
 type fetchFunc func(*sched.Scope, func(protocol.Message, error))
 
 type readEntry struct {
-	key   string
-	fetch fetchFunc
+	key    string
+	fetch  fetchFunc
+	window *fairWindow[*readEntry]
 	// isStarted is set once one of its jobs has entered the window.
 	isStarted bool
 	// reply is nil until fetched is published.
@@ -60,12 +63,13 @@ type readEntry struct {
 
 func newReadCache(h *host.Host) *readCache {
 	r := &readCache{host: h, entries: map[string]*readEntry{}}
-	r.window = newFairWindow(h.Scheduler, maxUpstreamReads, r.startFetch)
+	r.logWindow = newFairWindow(h.Scheduler, maxUpstreamReads, r.startFetch)
+	r.listingWindow = newFairWindow(h.Scheduler, maxUpstreamListings, r.startFetch)
 	return r
 }
 
 // serveRead answers c with the result of fetch, which must verify it.
-func (r *readCache) serveRead(c *call, fetch fetchFunc) {
+func (r *readCache) serveRead(c *call, window *fairWindow[*readEntry], fetch fetchFunc) {
 	r.stats.Calls++
 	key, account := string(wire.Marshal(&protocol.Frame{Message: c.Message})), c.GetAccount()
 	entry := r.entries[key]
@@ -78,17 +82,17 @@ func (r *readCache) serveRead(c *call, fetch fetchFunc) {
 		return
 	}
 	if entry == nil {
-		entry = &readEntry{key: key, fetch: fetch}
+		entry = &readEntry{key: key, fetch: fetch, window: window}
 		r.entries[key] = entry
 	}
 	var queued *job[*readEntry]
 	if !entry.isStarted { // Each account queues it, so that none can delay another's read by asking first.
-		queued = r.window.addJob(account, entry)
+		queued = window.addJob(account, entry)
 	}
 	c.Reply(&protocol.Accepted{})
 	entry.fetched.Subscribe(func(reply protocol.Message) {
 		if queued != nil {
-			r.window.removeJob(queued)
+			window.removeJob(queued)
 		}
 		r.waiting.Release(account, 1)
 		c.Reply(reply)
@@ -98,7 +102,7 @@ func (r *readCache) serveRead(c *call, fetch fetchFunc) {
 func (r *readCache) startFetch(started *job[*readEntry]) {
 	entry := started.value
 	if entry.isStarted {
-		r.window.removeJob(started)
+		entry.window.removeJob(started)
 		return
 	}
 	r.stats.Fetches++
@@ -127,13 +131,13 @@ func describeFetchFailure(err error) *schema.Refusal {
 }
 
 func (r *readCache) serveReceipt(c *call, message *protocol.GetReceipt) {
-	r.serveRead(c, func(scope *sched.Scope, done func(protocol.Message, error)) {
+	r.serveRead(c, r.logWindow, func(scope *sched.Scope, done func(protocol.Message, error)) {
 		r.host.Reader.GetReceipt(scope, message.Index, env.Then(done, func(entry read.Entry) { done(&protocol.Committed{Receipt: *entry.Receipt}, nil) }))
 	})
 }
 
 func (r *readCache) serveRegistrations(c *call, message *protocol.GetRegistrations) {
-	r.serveRead(c, func(scope *sched.Scope, done func(protocol.Message, error)) {
+	r.serveRead(c, r.listingWindow, func(scope *sched.Scope, done func(protocol.Message, error)) {
 		peers.Call(r.host.Peers, scope, peers.Options{IsProxied: true}, message, func(reply *protocol.RegistrationsReply) (protocol.Message, error) {
 			if err := r.host.Reader.VerifyStateHead(&reply.Head, message.MinSize); err != nil {
 				return nil, err
@@ -146,7 +150,7 @@ func (r *readCache) serveRegistrations(c *call, message *protocol.GetRegistratio
 
 // serveConsistency needs one proof from f+1 members, since the call lacks the roots that would verify it.
 func (r *readCache) serveConsistency(c *call, message *protocol.GetConsistency) {
-	r.serveRead(c, func(scope *sched.Scope, done func(protocol.Message, error)) {
+	r.serveRead(c, r.logWindow, func(scope *sched.Scope, done func(protocol.Message, error)) {
 		membership, pollScope := r.host.Trust.GetChain().Latest(), scope.NewChild()
 		var agreed protocol.Message
 		var lastErr error

@@ -115,7 +115,7 @@ func (r *revocationCache) serveRSASignature(c *call, message *protocol.GetRSASig
 		return
 	}
 	list := r.recentLists[index]
-	r.core.reads.serveRead(c, func(scope *sched.Scope, done func(protocol.Message, error)) {
+	r.core.reads.serveRead(c, r.core.reads.logWindow, func(scope *sched.Scope, done func(protocol.Message, error)) {
 		r.core.host.Revocations.FetchRSAList(scope, list, message.Root, env.Then(done, func(signed *x509.RevocationList) {
 			done(&protocol.RSASignature{Signature: slices.Clone(signed.Signature)}, nil)
 		}))

@@ -76,7 +76,7 @@ func (s *Session) getRegistrations(call *protocol.GetRegistrations, reply func(p
 	if refusal != nil {
 		return refusal
 	}
-	return s.readLog(reply, func() protocol.Message {
+	return s.readOffLoop(&s.node.listings, maxListings, "listings", reply, func() protocol.Message {
 		page, err := view.ProveRegistrations(call.HostKey, call.Process, call.First)
 		if err != nil {
 			return &protocol.Refused{Refusal: *schema.Refuse(schema.Unavailable, "prove the registrations: %v", err)}

@@ -121,8 +121,8 @@ type Node struct {
 	activationTimers activationTimers
 
 	headUpdates, helloReplies peers.Throttle
-	// logReads counts the clients' calls that are reading the log off the loop.
-	logReads fairshare.Budget[admission.Account]
+	// logReads and listings count the clients' calls that are reading the log and the registrations off the loop.
+	logReads, listings fairshare.Budget[admission.Account]
 	// fleetReportCount counts the reports of fleet that are being built.
 	fleet            fleetview.Recorder
 	fleetReportCount int

@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/names"
@@ -29,6 +31,8 @@ const (
 	keysPerQuery = 64
 	// maxLogReads bounds the calls that read the log at one time. One account gets at most half.
 	maxLogReads = 128
+	// maxListings bounds the listings of registrations likewise. They read only memory, and each host that starts needs two.
+	maxListings = 1024
 )
 
 // A Session is one client's connection.
@@ -287,14 +291,18 @@ func (s *Session) getReceipt(index int64, reply func(protocol.Message)) *schema.
 
 // readLog replies with what read returns off the loop, also after the Node has failed.
 func (s *Session) readLog(reply func(protocol.Message), read func() protocol.Message) *schema.Refusal {
-	n := s.node
-	account := s.client.GetAccount()
-	if !n.logReads.Reserve(account, 1, maxLogReads) {
-		return protocol.RefuseFor(env.PollInterval, schema.Overloaded, "%s is serving %d log reads, and the share of %s is full", n.config.Name, n.logReads.GetTotal(), account)
+	return s.readOffLoop(&s.node.logReads, maxLogReads, "log reads", reply, read)
+}
+
+// readOffLoop charges read to budget, which admits maxCount reads of its kind.
+func (s *Session) readOffLoop(budget *fairshare.Budget[admission.Account], maxCount int, kind string, reply func(protocol.Message), read func() protocol.Message) *schema.Refusal {
+	n, account := s.node, s.client.GetAccount()
+	if !budget.Reserve(account, 1, maxCount) {
+		return protocol.RefuseFor(env.PollInterval, schema.Overloaded, "%s is serving %d %s, and the share of %s is full", n.config.Name, budget.GetTotal(), kind, account)
 	}
 	var message protocol.Message
 	n.config.Scheduler.Go(sched.Urgent, func() { message = read() }, func() {
-		n.logReads.Release(account, 1)
+		budget.Release(account, 1)
 		reply(message)
 	})
 	return nil
