@@ -126,6 +126,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A backlog leaves in the order of the name trie](backlog-sweep.md)
 - [Dead hosts: heartbeats as nonces, MACs, and votes for one instant](dead-hosts.md)
 - [Sections of a service: withdrawn endpoints, ports, datacenters and aliases](name-sections.md)
+- [Samples that stay while other endpoints change](stable-samples.md)
 - [Untrusted relays for names](relay-tier.md)
 - [Relays in the log: grant, discovery and priority](relay-discovery.md)
 - [Hosts call relays, and replicas only when those fail](relay-routing.md)

@@ -65,3 +65,14 @@ DNS goroutine probably waits behind each of 16 deliveries that enters a system c
 
 I made four the least (e0b606d) without checking the cost. `tools/peers/run -parts dns` then answered 99,000 queries a second on one
 core, against 226,000 with one thread. With four threads and one socket it was 140,000. So the change is reverted, and the stall remains.
+
+## With incarnations, relays and the new APIs
+
+`tools/fleet/measure-agent COUNT` on a 32-core machine, from an empty state to ready. The executable's pages are 24 to 26 MB of each figure.
+
+| Instances with files | 10 | 161 | 4,000 |
+|---|---|---|---|
+| Peak, MB | 35, 36, 37 | 44, 47 | 78 |
+
+So 50 MB holds up to roughly 200 instances. At 4,000 a heap profile is flat: about 24 MB are live, no allocation site has over 1.7 MB, and stacks and the runtime's tables for 32 processors take 17 MB.
+The goal would need under 2 kB for each instance, which is a new layout of the agent's and the host core's records, and was not tried.

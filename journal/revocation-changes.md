@@ -42,7 +42,7 @@ Workload API until their certificates expire. A holder that is only cut off must
 
 | | 846c52b0 | Now |
 |---|---|---|
-| Added to an agent's peak resident memory for each of 150,000 entries (`tools/fleet/measure-crl-memory`) | 919 bytes | 124 to 139 bytes |
+| Added to an agent's peak resident memory for each of 150,000 entries (now `tools/fleet/measure-agent 1 150000`) | 919 bytes | 124 to 139 bytes |
 
 With the entries encoded it was 153 bytes. Applying a patch with one copy in place of two gave no gain (167 and 169), since the peak follows the live heap. The rest came from keeping the PEM only while it is written.
 
@@ -52,3 +52,22 @@ That was the request path, not the CRL.
 
 **Wrong guesses.** I first hid the deadline of a fetch from the routing, so that a late signature would not send the fleet to the replicas. With three withholding relays a list then sometimes took over a
 minute. The routing now remembers a stall across calls, and the special case is deleted.
+
+## What a real agent pays
+
+Each instance has its own `crl.pem`, 4.4 MB at 150,000 entries, and gets a new one up to once a second. `tools/fleet/measure-agent COUNT 150000`, one run each:
+
+| Instances | For each list | From a receipt to the files of all | Added memory for each entry |
+|---|---|---|---|
+| 10, on a loaded machine | 0.23 processor seconds, 44 MB written | at most 1.0 s | 127 bytes |
+| 161 | 1.8 processor seconds, 712 MB written | at most 1.3 s | 146 bytes |
+
+A queue that falls behind skips lists, so the delay is one pass over the instances. By that rate, 5 s hold for about 400 of them.
+
+| Option | Why it was not built |
+|---|---|
+| One file, with a hard link in each directory | A workload that can write its own volume could give every other instance an older CRL, and a reload command that edits the file would change all. |
+| Fewer writes of a long list | The list takes up to 2.5 s to reach the host, so little of the 5 s is left. |
+| A copy that shares blocks (`FICLONE`) | Open. It is safe, and would remove the writes on XFS and Btrfs, but not on ext4. |
+
+Each stream of the Workload API encoded its own copy of the list. They now send the agent's bytes (31ed8ace), which a test checks and no run has timed.

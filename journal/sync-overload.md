@@ -35,6 +35,20 @@ made a cut link between two sites refuse lookups, since the sync then stayed wit
 - A saturated server still leaves a liar its hosts. That needs over 10,000 hosts without working relays.
 - Without relays, 40,000 hosts used to get evictions and about 2% refusals in a burst. Now some get refusals for as long as the overload lasts, and the others keep all their names.
 
+## The fallback of 100,000 resolvers
+
+The first run with a resolver on every host, behind 48 relays on separate machines, collapsed. Relays and hosts were short of processor time, so syncs reached their last 1.5 s, and each then dialled three replicas. Rule 2 refuses a
+sync, but only after its handshake. A replica had 16,000 sockets and 70,000 packets a second, and with two replicas paused the log fell to 300 entries a second and stayed there.
+
+| Option | Verdict |
+|---|---|
+| A delay or a probability that follows the number of relays | Not built. Three lying relays would then refuse one host's lookups while the replicas are idle. |
+| The [load probe](relay-routing.md) of requests | Not built. It reports the last 250 ms, in which a quarter of the fleet would already have been told "light". And it reports a burst, in which a replica can still serve resolvers. |
+| **Each replica grants dials by datagram** | Chosen, 94e1443a. It counts its own answers, so nothing overshoots, and a liar can decline only its own connection. |
+
+A replica grants 300 source addresses a second, until 2,048 hosts sync with it. A host waits 200 ms for the answer and otherwise dials, so a fleet without UDP has no such bound. One that is declined asks again after 8 to 16 s, and its attempts at the relays go on.
+Whoever can forge 300 source addresses a second can use up the grants, which matters only while a host's relays fail too.
+
 ## Options that lost
 
 | Option | Why |

@@ -66,7 +66,7 @@ room within 1.5 s for a relay's move to another replica.
 | The same, with two replicas and a relay paused | 1.1 s | 3,314 | 1.34 s | 0 of 457,770 |
 
 In the first, the encoder was 62% of the relay's profile. **The goal of 2,500 is not shown to be met at the full churn**: that run precedes the longer interval, which should give about 2,250 there.
-The encoder's profile is now flat, so the next gain would need samples that move less.
+The encoder's profile is now flat, so the next gain needed [samples that move less](stable-samples.md).
 
 ## Wrong guesses
 
