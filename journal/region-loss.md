@@ -26,3 +26,32 @@ With real processes at a sixth of the size (`SCALE=6 tools/fleet/measure-hosts h
 No live host was marked, and no host dialled a replica.
 
 **Wrong guess.** The first run reported endpoints that never left. They belonged to services whose every instance was in the lost region, which keep them by design. The generator now exempts those.
+
+## The full size, on separate machines
+
+Each row is one run of `region-loss` with 100,000 hosts, replicas of 4 threads and relays of 2. The machines had up to 65% steal, and the generator's lag discards each run's latencies by its own rule.
+
+| Commit | Change | p99 | Lookups refused | Last in DNS |
+|---|---|---|---|---|
+| cb02a3fa | 4,096 endpoints a slot | 9,328 ms | 1% | 30.5 s |
+| 07b85622 | 1,536 a slot; a sync's round also waits 2.5 s for attestations | 2,064 ms | 0 | 30.8 s |
+
+**A slot must take less than the longest spacing.** The leader spaces its proposals by their commit latency, up to 60 ms, so a small fixed budget paces itself on any machine. A budget of 4,096 took
+about twice that, hashing included. All 16 slots of the pipeline then filled, and the entry replicas' windows queued the rest. With 1,536, 99.9% of the requests took under 1 s at a replica.
+An endpoint that stays as it is costs a third of one that changes, so the adoptions of a cold restart keep their rate.
+
+**The relays were next.** A third of `Mirror.Apply`, 3.2 of 9.2 s, compared two versions to detect steps that undo each other. It now does so only if keys repeat. And the one worker that verifies receipts
+yielded after each job, which cost it a time slice of each goroutine of the merge: 23 ms for a job of 0.1 ms in `BenchmarkBulkJobsBesideLongWork`, and now 0.38 ms. The budget then rose to 1,792 endpoints.
+
+| Option, on paper | Why it lost |
+|---|---|
+| A budget in proportion to the log age that a slot adds | No rate suits both a slow machine and the 11 s that remain after the timeout. |
+| The leader holds proposals until execution has caught up | The leader monitor would replace it. |
+| A sweep by service, whose endpoints share their paths | It hashes about a quarter as much, but reads every instance, and can start only after the last mark. |
+| One leaf that withdraws a datacenter | One surviving host disables it. |
+
+## Open
+
+- An endpoint still costs a replica and each relay two or three paths of the name trie. Only a filter in the resolvers removes that from the 30 s.
+- The return of a region has run only in the simulator: one request for each process, and about one dial for every second host. A cut-off host dials the unreachable members 25 times a minute, and the dials that are pending at the return complete together.
+  The generator's hosts would first have to notice their marks, which the zeros in their datagrams' answers could tell them.
