@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -25,7 +26,35 @@ func (s *Store) ProveInclusion(index, size int64) ([]tlog.Hash, error) {
 	if err := errors.Join(checkRange("size", size, 1, r.window.tree.N), checkRange("index", index, 0, size-1)); err != nil {
 		return nil, err
 	}
-	return tlog.ProveRecord(size, index, r)
+	// This is tlog.ProveRecord, which spends most of its time on converting positions to indexes.
+	depth := bits.Len64(uint64(size - 1))
+	proof := make([]tlog.Hash, 0, depth)
+	for height := range depth {
+		if start := (index>>height ^ 1) << height; start < size {
+			sibling, err := r.hashRange(start, min(start+1<<height, size))
+			if err != nil {
+				return nil, err
+			}
+			proof = append(proof, sibling)
+		}
+	}
+	return proof, nil
+}
+
+// hashRange returns the root of the entries in [start, end). Start must be a multiple of a power of two that is at least their count.
+func (r *reader) hashRange(start, end int64) (root tlog.Hash, _ error) {
+	for remaining := end; remaining > start; {
+		height := bits.TrailingZeros64(uint64(remaining - start))
+		node, err := r.readNode(height, remaining>>height-1)
+		if err != nil {
+			return root, err
+		}
+		if remaining < end {
+			node = tlog.NodeHash(node, root)
+		}
+		root, remaining = node, remaining-1<<height
+	}
+	return root, nil
 }
 
 // ProveConsistency returns the proof that the tree of oldSize is a prefix of the tree of size. The
