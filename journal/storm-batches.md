@@ -23,3 +23,26 @@ The last row had three view changes in each run. So the wait is also at most a t
 
 The rule needs no threshold. At r requests a second, a wait of t collects r·t requests and causes a wait of r·t·0.1 ms, which grows only above 10,000 a second. Peak churn has 3,700.
 A watched request ends the wait: a control operation, or one from a replica with a short window. So a faulty replica's large bundles delay no light load. It can send watched requests to switch the saving off.
+
+## Smaller changes
+
+Each is below the variation of a storm, so each has its own benchmark. Both versions ran at the same time on one core of a busy machine, on each of three cores.
+
+| Change | Benchmark | Before | After |
+|---|---|---|---|
+| Request checks: a run shares its inner hashes and one lookup; no allocation for a P-256 key; no write barrier in the decoder | `state.BenchmarkVerifyRequests/32`, µs of processor time | 7.9, 8.4, 10.3; 11 allocations | 5.4, 5.8, 7.1; 6 allocations |
+| Signing borrows its scratch memory | `issuer.BenchmarkCluster`, 28,000 signatures, seconds | 3.65, 3.97, 4.12; 21 kB each | 3.51, 3.87, 3.90; 15 kB each |
+| An inclusion proof reads nodes by position | µs near the end of a log of 123,000 entries, in turn | 8.7, 9.0, 11.7 | 2.6, 3.3, 3.5 |
+| The event loop: batches are looked up in the window alone, queues compare copied keys, a tick stops at the first request that is not due | not measured alone | 2.9 of 23 s in a profile of a million certificates | |
+| The leader looks up bundled requests in the log off its loop, with prefetching | not measured alone | 10 to 13 of 45 s of its loop in that burst | |
+
+The first, second and fourth together gave 122.8, 89.7 and 80.2 µs in storms, against 89.5, 93.9 and 83.0. That shows nothing.
+
+## What did not pay
+
+| Option | Result |
+|---|---|
+| Nonces: five limbs and five columns in registers, so that one load serves five products | The compiler spills. 445 instructions for 460 with a helper function, about 400 unrolled, and no measurable gain. |
+| Nonces: the eight lanes of doubles from 3e6993b1, on a Zen 5 | 5.9 to 6.7 µs against 6.3 to 9.2. Too little for a second implementation. |
+| A run as one queue element | Not built. Only the entry replica queues a request, so its queues cost a seventh of their 8 µs. What every replica does for a run is now shared: one signature, one lookup and two hashes a request. |
+| Requests that stay encoded | Not built. Decoding is 1.5 µs, and the rules and the log read nearly every field. |
