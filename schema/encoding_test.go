@@ -45,7 +45,7 @@ var sampleOperations = []Operation{
 	&MarkHostUp{}, &MarkSenderUp{}, &MarkHostsDown{}, &RecordLoss{}, &RestoreSharing{}, &RevokeHostAndTokens{}, &ReportLostLifetime{}, &ReportLostMemberID{},
 	&ReportLostRetirement{},
 	&OpenIncarnation{}, &MarkIncarnationsDown{},
-	&AddRSARoot{}, &CertifyRSARoot{}, &ActivateRSARoot{}, &RetireRSARoot{}, &AcknowledgeRSAShare{},
+	&AddRSARoot{}, &CertifyRSARoot{}, &ActivateRSARoot{}, &RetireRSARoot{}, &AcknowledgeRSAShare{}, &EnableJWTKey{}, &IssueJWT{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.

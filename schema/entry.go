@@ -134,8 +134,8 @@ func (i *Issuance) Wire(c *Codec) {
 	i.TBSHash.Wire(c)
 }
 
-// A CertificateEntry logs the certificate for an Issue or RenewTransport request. The
-// TBSCertificate is a function of the genesis, the entry and its index.
+// A CertificateEntry logs the certificate for an Issue or RenewTransport request, or the JWT for an IssueJWT. The
+// TBSCertificate or JWS signing input is a function of the genesis, the entry and its index.
 type CertificateEntry struct {
 	Request Request
 	Issuance

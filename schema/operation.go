@@ -40,7 +40,7 @@ var operations = wire.NewUnion(map[uint8]Operation{
 
 	64: &MarkIncarnationsDown{},
 
-	80: &AddRSARoot{}, 81: &CertifyRSARoot{}, 82: &ActivateRSARoot{}, 83: &RetireRSARoot{}, 84: &AcknowledgeRSAShare{},
+	80: &AddRSARoot{}, 81: &CertifyRSARoot{}, 82: &ActivateRSARoot{}, 83: &RetireRSARoot{}, 84: &AcknowledgeRSAShare{}, 85: &EnableJWTKey{}, 86: &IssueJWT{},
 })
 
 // ListOperationNames returns the names of the types of Operation, in ascending order.

@@ -82,12 +82,14 @@ type Bundle struct {
 	// Roots is sorted by ID.
 	Roots      []Root
 	ExtraRoots []ExtraRoot
-	// RSARoots is sorted by ID.
+	// RSARoots and JWTKeys are sorted by ID.
 	RSARoots []RSARoot
+	JWTKeys  []JWTKey
 }
 
 // Wire implements the canonical encoding.
 func (b *Bundle) Wire(c *Codec) {
+	wire.MarkedList(c, &b.JWTKeys, "\xfc", func() { wire.List(c, &b.JWTKeys, MaxRSARoots) })
 	wire.MarkedList(c, &b.RSARoots, "\xff", func() { wire.List(c, &b.RSARoots, MaxRSARoots) }) // no version is negative
 	wire.Int64(c, &b.Version)
 	wire.List(c, &b.Roots, MaxRoots)

@@ -10,7 +10,7 @@ import (
 
 // Limits on RSA roots.
 const (
-	// MaxRSARoots counts those that are not retired.
+	// MaxRSARoots counts those that are not retired, JWT keys included.
 	MaxRSARoots = 4
 	// MaxRSAChainLength counts the root's own certificate and those of the CAs above it.
 	MaxRSAChainLength = 4
@@ -51,7 +51,7 @@ func (id RSARootID) FormatRevocationListName() string { return fmt.Sprintf("rsa-
 // An RSAIssuer is what a certificate or a CRL takes from its RSA root. The strings are binary.
 type RSAIssuer struct {
 	Root RSARootID `json:"root"`
-	// Name is the DER subject of the root's certificate, and KeyID its subject key identifier.
+	// Name is the DER subject of the root's certificate, and KeyID its subject key identifier. For a JWT key, Name is the issuer URL.
 	Name    string `json:"-"`
 	KeyID   string `json:"-"`
 	Modulus string `json:"-"`
@@ -176,6 +176,8 @@ func (o *AcknowledgeRSAShare) Wire(c *Codec) { o.Root.Wire(c) }
 // An RSARootReport describes an RSA root that is not retired, as one replica sees it.
 type RSARootReport struct {
 	ID RSARootID `json:"id"`
+	// JWTIssuerURL is set for a JWT key, which has no NotAfter.
+	JWTIssuerURL string `json:"jwt_issuer_url,omitempty"`
 	// Status and NotAfter are 0 until it has a certificate.
 	Status   RootStatus `json:"status"`
 	NotAfter Timestamp  `json:"not_after,omitempty"`

@@ -22,6 +22,8 @@ type Bundle struct {
 	// RSARoots omits the retired ones. ListCertificates includes them only with TrustsRSA, which WithRSA sets.
 	RSARoots  []Root
 	TrustsRSA bool
+	// JWTKeys omits the retired ones. They verify no certificate.
+	JWTKeys []schema.JWTKey
 	// Encoded and Receipt are the arguments of VerifyBundle, or nil.
 	Encoded []byte
 	Receipt *schema.Receipt
@@ -70,7 +72,7 @@ func (c *Chain) VerifyBundle(encoded []byte, receipt *schema.Receipt) (*Bundle, 
 	if err != nil {
 		return nil, invalid.MarkError(err)
 	}
-	bundle := &Bundle{Version: decoded.Version, Encoded: encoded, Receipt: receipt, listHashes: entry.ListHashes}
+	bundle := &Bundle{Version: decoded.Version, JWTKeys: decoded.JWTKeys, Encoded: encoded, Receipt: receipt, listHashes: entry.ListHashes}
 	for _, root := range decoded.Roots {
 		certificate, err := x509.ParseCertificate(root.Certificate)
 		if err != nil {

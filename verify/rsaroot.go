@@ -66,10 +66,10 @@ func (b *Bundle) findRSAIssuer(leaf *x509.Certificate) *Root {
 	return &b.RSARoots[index]
 }
 
-// HasRetired is IsRetired for the root of either kind in terms. A bundle drops an RSA root when that retires.
+// HasRetired is IsRetired for the root or the JWT key in terms. A bundle drops an RSA root when that retires.
 func (b *Bundle) HasRetired(terms *schema.CertificateTerms) bool {
 	if id := terms.RSAIssuer.Root; id != 0 {
-		return b.Version > terms.BundleVersion && b.FindRSARoot(id) == nil
+		return b.Version > terms.BundleVersion && b.FindRSARoot(id) == nil && !b.HasJWTKey(id)
 	}
 	return b.IsRetired(terms.Issuer.Root)
 }

@@ -45,11 +45,11 @@ groups:
         annotations:
           summary: At three or more replicas, over 1% of requests take more than 2 seconds. Check the backlog on the status page.
       - alert: SeptetRSANoMargin
-        expr: count by (job) (septet_replica_rsa_margin <= 0 and septet_replica_rsa_expiry_timestamp_seconds > 0) >= 3
+        expr: count by (job) (septet_replica_rsa_margin <= 0 and septet_replica_rsa_expiry_timestamp_seconds > 0) >= 3 or count by (job) (septet_replica_jwt_margin <= 0 and septet_replica_jwt_key > 0) >= 3
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: One more failure stops the RSA issuer, or it has stopped. Start the missing members, or deal again. See rsa.md.
+          summary: One more failure stops the RSA issuer or the JWT key, or it has stopped. Start the missing members, or deal again. See rsa.md.
       - alert: SeptetRSARootExpiring
         expr: count by (job) ((septet_replica_rsa_expiry_timestamp_seconds > 0) - time() < 60 * 86400) >= 3
         labels: {severity: warning}

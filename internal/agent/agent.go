@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lomafreight/septet/internal/agent/consul"
+	"github.com/lomafreight/septet/internal/agent/jwt"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/base/program"
 	"github.com/lomafreight/septet/internal/base/workqueue"
@@ -41,6 +42,7 @@ type agent struct {
 	configSource ConfigSource
 	instances    *instanceRegistry
 	workloads    workloadapi.Index
+	jwts         *jwt.Cache
 	acmeBindings acmeBindings
 	// consulRegistry is nil without that listener.
 	consulRegistry  *consul.Registry
@@ -93,7 +95,7 @@ func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) 
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
 	}
-	a.instances = newInstanceRegistry(a)
+	a.instances, a.jwts = newInstanceRegistry(a), jwt.NewCache(a.client.IssueJWT)
 	a.registry.MustRegister(uncheckedCollector{a.collectDials})
 	if host.Agent.ACMEListen != "" {
 		a.acmeBindings.task, a.acmeBindings.changedNames = workqueue.New(1).NewTask(a.applyBindingKeys), map[schema.InstanceName]struct{}{}
@@ -131,7 +133,7 @@ func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) erro
 	a.client.MarkInstancesComplete()
 	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
 	components := []component{
-		a.serveStatus, a.serveWorkloadAPI, a.serveClaims, a.serveConsul, a.serveACME, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
+		a.serveStatus, a.serveWorkloadAPI, a.serveClaims, a.serveConsul, a.serveACME, a.serveOIDC, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
 	}
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })

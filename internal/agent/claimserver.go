@@ -244,7 +244,7 @@ func (s *claimServer) handleWorkloadAPI(response http.ResponseWriter, request *h
 	// A failure of either call ends the server's handshake.
 	_ = connection.SetDeadline(time.Time{})
 	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", claimapi.WorkloadAPIProtocol)
-	server, listener := workloadapi.NewServer(&held.workloads), newConnectionListener(connection)
+	server, listener := workloadapi.NewServer(&held.workloads, s.jwts), newConnectionListener(connection)
 	defer server.Stop()
 	defer listener.Close()
 	defer context.AfterFunc(held.ctx, server.Stop)()

@@ -16,7 +16,7 @@ func (a *agent) serveWorkloadAPI(ctx context.Context) error {
 	if a.host.Agent.WorkloadSocket == "" {
 		return nil
 	}
-	server := workloadapi.NewServer(&a.workloads)
+	server := workloadapi.NewServer(&a.workloads, a.jwts)
 	defer server.Stop()
 	return a.maintainSocket(ctx, "agent.workload_socket", &a.socketProblem, unixsocket.Config{
 		Path: a.host.Agent.WorkloadSocket, IsKnown: a.workloads.HasInstance, MaxConnectionsPerUser: workloadapi.MaxConnectionsPerUser, Serve: server.Serve,

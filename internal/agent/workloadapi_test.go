@@ -64,7 +64,7 @@ func (f *workloadFixture) startAgent(services ...config.Service) {
 	})
 	f.t.Cleanup(f.stopAgent)
 	waitUntil(f.t, "the Workload API answers", func() bool {
-		_, err := workloadapi.FetchJWTBundles(ctx, workloadapi.WithAddr("unix://"+host.Agent.WorkloadSocket))
+		_, err := workloadapi.FetchWITBundles(ctx, workloadapi.WithAddr("unix://"+host.Agent.WorkloadSocket))
 		return status.Code(err) == codes.Unimplemented
 	})
 }

@@ -40,7 +40,7 @@ func newGroupSetCommand() *cobra.Command {
 	command.Flags().StringVar(&grant.Subject.OrganizationalUnit, "organizational-unit", "", "`value` of OU in each certificate's subject, which only the admins change")
 	addDurationFlag(command, &grant.MaxAbsence, "max-absence", 0, "`duration` without a request, at least 1d, that ends a host's enrolment (0: unlimited)")
 	addDurationFlag(command, &grant.MaxLifetime, "max-lifetime", 0, "longest lifetime of the hosts' certificates (0: the cluster's)")
-	flags.StringSliceVar(&grant.Issuers, "issuer", nil, "`issuer` that the hosts may use: frost, which is the default, or rsa (repeatable)")
+	flags.StringSliceVar(&grant.Issuers, "issuer", nil, "`issuer` that the hosts may use: frost, which is the default, rsa or jwt (repeatable)")
 	flags.StringSliceVar(&grant.DNSSuffixes, "dns-suffix", nil, "`domain` in which certificates may have extra names; only the admins add one (repeatable)")
 	flags.BoolVar(&grant.CertifiesAddresses, "certify-addresses", false, "let certificates name IP addresses in the networks, which only the admins then extend")
 	requireFlags(command, "service")

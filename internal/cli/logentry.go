@@ -35,6 +35,9 @@ func describeEntry(genesis schema.Hash, receipt *schema.Receipt, entry schema.En
 		d.Type, d.Fields = "seal", e
 	case *schema.CertificateEntry:
 		d.Type, d.Issuance, d.Terms = "certificate", &e.Issuance, e.Terms
+		if _, isJWT := e.Request.Operation.(*schema.IssueJWT); isJWT {
+			d.Type = "JWT"
+		}
 	case *schema.ChangeEntry:
 		d.Type = "change"
 	case *schema.RootEntry:

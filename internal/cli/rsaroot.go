@@ -20,9 +20,11 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+const defaultJWTLifetime = 5 * time.Minute
+
 func newRSACommand() *cobra.Command {
-	return newCommandGroup("rsa", "Create and retire RSA roots, whose certificates browsers, PostgreSQL and Java 11 accept",
-		newRSAPrepareCommand(), newRSADealCommand(), newRSAAddCommand(), newRSACertifyCommand(), newRSAListCommand(),
+	return newCommandGroup("rsa", "Create and retire RSA roots, whose certificates browsers, PostgreSQL and Java 11 accept, and JWT keys",
+		newRSAPrepareCommand(), newRSADealCommand(), newRSAAddCommand(), newRSACertifyCommand(), newRSAEnableJWTCommand(), newRSAListCommand(),
 		newRSARootChangeCommand(&cobra.Command{
 			Use:   "activate ID",
 			Short: "Make the pending RSA root issue at once",
@@ -99,20 +101,54 @@ func newRSACertifyCommand() *cobra.Command {
 		if err != nil {
 			return nil, invalidInput(err)
 		}
-		roots, err := s.listRSARoots(ctx)
-		if err != nil {
+		operation.Delay = delay
+		if operation.Root, err = s.findDealtKey(ctx, output, arguments[0]); err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(roots, func(root schema.RSARootReport) bool { return root.KeyHash == sha256.Sum256(output.Dealing.Modulus) })
-		if index < 0 {
-			return nil, &exitError{exitNotFound, fmt.Errorf("the cluster has no shares of this key; first run `septet rsa add %s`", arguments[0])}
-		}
-		operation.Root, operation.Delay = roots[index].ID, delay
 		return operation, invalidInput(state.ValidateRootOperation(operation))
 	})
 	command.Flags().StringArrayVar(&chainPaths, "chain", nil, "`file` with the certificate from your CA or those above it, in PEM or DER (repeatable)")
 	addDurationFlag(command, &delay, "delay", 0, "least `duration` before the root issues, for trust stores that no agent updates")
 	return command
+}
+
+func newRSAEnableJWTCommand() *cobra.Command {
+	var operation schema.EnableJWTKey
+	command := newClusterChangeCommand(&cobra.Command{
+		Use:   "enable-jwt DIR --issuer-url URL",
+		Short: "Make an added RSA key sign JWT-SVIDs, in place of certificates",
+		Long: "The first JWT key signs once every member has acknowledged its share. A later one is pending for a certificate's\n" +
+			"lifetime, in which verifiers learn it. Only hosts with the issuer jwt in their grant get JWT-SVIDs.",
+		Example: "  septet rsa enable-jwt jwt-key --issuer-url https://oidc.example.com",
+		Args:    cobra.ExactArgs(1),
+	}, adminRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
+		if err := state.ValidateRootOperation(&operation); err != nil {
+			return nil, invalidInput(err)
+		}
+		output, err := s.loadDealing(ctx, arguments[0])
+		if err == nil {
+			operation.Key, err = s.findDealtKey(ctx, output, arguments[0])
+		}
+		return &operation, err
+	})
+	command.Flags().StringVar(&operation.IssuerURL, "issuer-url", "", "`URL` in the claim iss, at which you publish agent.oidc_listen")
+	addDurationFlag(command, &operation.Lifetime, "lifetime", defaultJWTLifetime, "`duration` for which a JWT is valid, at most 1h")
+	addDurationFlag(command, &operation.Delay, "delay", 0, "least `duration` before the key signs, for verifiers that cache the key set")
+	requireFlags(command, "issuer-url")
+	return command
+}
+
+// findDealtKey returns the ID under which `septet rsa add` has added output, which is from directory.
+func (s *session) findDealtKey(ctx context.Context, output *dealer.Output, directory string) (schema.RSARootID, error) {
+	roots, err := s.listRSARoots(ctx)
+	if err != nil {
+		return 0, err
+	}
+	index := slices.IndexFunc(roots, func(root schema.RSARootReport) bool { return root.KeyHash == sha256.Sum256(output.Dealing.Modulus) })
+	if index < 0 {
+		return 0, &exitError{exitNotFound, fmt.Errorf("the cluster has no shares of this key; first run `septet rsa add %s`", directory)}
+	}
+	return roots[index].ID, nil
 }
 
 func loadCertification(output *dealer.Output, paths []string) (*schema.CertifyRSARoot, error) {
@@ -187,6 +223,9 @@ func describeRSAOperation(operation schema.Operation) (string, bool) {
 			text += fmt.Sprintf(" %x", sha256.Sum256(der))
 		}
 		return text, true
+	case *schema.EnableJWTKey:
+		return fmt.Sprintf("have RSA key %d sign JWTs of the issuer %s with a lifetime of %s, after at least %s",
+			o.Key, o.IssuerURL, config.FormatDuration(o.Lifetime), config.FormatDuration(o.Delay)), true
 	case *schema.ActivateRSARoot:
 		return fmt.Sprintf("activate RSA root %d at once", o.Root), true
 	case *schema.RetireRSARoot:

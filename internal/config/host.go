@@ -74,6 +74,8 @@ type Agent struct {
 	// ConsulListen serves a part of Consul's HTTP API to the holders of the token in ConsulTokenFile.
 	ConsulListen    string `toml:"consul_listen,omitempty"`
 	ConsulTokenFile string `toml:"consul_token_file,omitempty"`
+	// OIDCListen serves the discovery document and the keys of JWT-SVIDs, over plain HTTP.
+	OIDCListen string `toml:"oidc_listen,omitempty"`
 	// ACMEListen serves ACME, over plain HTTP on loopback unless ACMECertificate is set.
 	ACMEListen string `toml:"acme_listen,omitempty"`
 	// ACMECertificate is the SERVICE/INSTANCE, one of Host.Services, whose certificate ACMEListen presents.

@@ -55,6 +55,9 @@ func CheckSocketPath(path string) error {
 func (h *Host) checkWorkloadServers(file *document) {
 	agent := &h.Agent
 	file.recordError("agent.workload_socket", CheckSocketPath(agent.WorkloadSocket))
+	if agent.OIDCListen != "" {
+		file.checkListenAddress("agent.oidc_listen", agent.OIDCListen)
+	}
 	agent.ACMECertificate = NormalizeName(agent.ACMECertificate)
 	if agent.ACMECertificate != "" {
 		file.require("agent.acme_listen", agent.ACMEListen != "")

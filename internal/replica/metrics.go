@@ -51,10 +51,16 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 	gauge("learner", "Whether the replica follows without voting.", toFloat(r.Phase == protocol.PhaseLearner))
 	gauge("leader", "Whether the replica leads the current view.", toFloat(r.Leader == r.Name))
 	gauge("quorum_margin", "Healthy members beyond the quorum.", float64(r.Margin))
-	var activeRSARoot schema.RSARootReport
-	if index := slices.IndexFunc(r.RSARoots, func(root schema.RSARootReport) bool { return root.Status == schema.RootActive }); index >= 0 {
-		activeRSARoot = r.RSARoots[index]
+	var activeRSARoot, activeJWTKey schema.RSARootReport
+	for _, root := range r.RSARoots {
+		if root.Status == schema.RootActive && root.JWTIssuerURL == "" {
+			activeRSARoot = root
+		} else if root.Status == schema.RootActive {
+			activeJWTKey = root
+		}
 	}
+	gauge("jwt_margin", "Reachable holders of a share of the active JWT key, beyond those that must sign.", float64(activeJWTKey.Margin))
+	gauge("jwt_key", "ID of the active JWT key, or 0 without one.", float64(activeJWTKey.ID))
 	gauge("rsa_margin", "Reachable holders of a share of the active RSA root, beyond those that must sign.", float64(activeRSARoot.Margin))
 	gauge("rsa_expiry_timestamp_seconds", "End of the chain of the active RSA root, or 0 without one.", float64(activeRSARoot.NotAfter)/1000)
 	gauge("epoch", "Latest epoch in the chain.", float64(r.Epoch))

@@ -50,7 +50,7 @@ func (t *transaction) planAdminRequest(request *VerifiedRequest) (effect, *schem
 			t.startCeremony()
 		}, checkSequence(request, t.cluster.RefreshSequence, "the", "share refresh")
 	case *schema.RotateRoot, *schema.ActivateRoot, *schema.RetireRoot, *schema.ReplaceRoot, *schema.SetExtraRoot, *schema.SetDistributionPoint,
-		*schema.AddRSARoot, *schema.CertifyRSARoot, *schema.ActivateRSARoot, *schema.RetireRSARoot:
+		*schema.AddRSARoot, *schema.CertifyRSARoot, *schema.ActivateRSARoot, *schema.RetireRSARoot, *schema.EnableJWTKey:
 		return t.planRootRequest(request)
 	case *schema.RequireRotation:
 		return t.planRequireRotation(request, o)

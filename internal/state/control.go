@@ -22,7 +22,7 @@ type keyState struct {
 	Roots rootSet
 	// ExtraRootHashes identifies the certificates of the extra roots, which would not fit in a log entry.
 	ExtraRootHashes []schema.Hash
-	// RSARoots stands for Roots.RSAKeys and Roots.Bundle.RSARoots in the same way.
+	// RSARoots stands for Roots.RSAKeys and their part of Roots.Bundle in the same way.
 	RSARoots []schema.RSARootID
 	// LostLifetime is 0 unless MergeLegacyControl has found a longer certificate lifetime than the log shows.
 	LostLifetime   time.Duration

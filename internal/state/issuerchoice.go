@@ -32,7 +32,7 @@ func (t *transaction) checkIssuerChoice(r *leaseRequest, o *schema.Issue) *schem
 		refusal = cmp.Or(refusal, r.grant.checkExtraName(name, t.base.origin.genesis.Domain))
 	}
 	if o.UsesRSA {
-		key := roots.findRSAKeyByStatus(schema.RootActive)
+		key := roots.findActiveRSAKey(false)
 		if refusal = cmp.Or(refusal, t.checkRSAKey(key, r.lifetime)); key != nil {
 			permitted = key.Permitted
 		}
@@ -48,11 +48,16 @@ func (t *transaction) checkRSAKey(key *RSAKey, lifetime time.Duration) *schema.R
 	if key == nil {
 		return schema.Refuse(schema.Conflict, "the cluster has no active RSA root; see `septet rsa list`")
 	}
+	if t.makeShorterIssuance(lifetime).NotAfter > key.NotAfter {
+		return schema.Refuse(schema.Conflict, "the chain of RSA root %d expires at %s: the admins must deal again", key.Issuer.Root, key.NotAfter.Time().UTC().Format(time.RFC3339))
+	}
+	return t.checkRSASigners(key)
+}
+
+func (t *transaction) checkRSASigners(key *RSAKey) *schema.Refusal {
 	switch holders, _ := key.listHolders(t.cluster.Membership.Members); {
 	case len(holders) < int(key.Threshold):
 		return schema.Refuse(schema.Conflict, "%d members hold a share of RSA root %d, expected %d: the admins must deal again", len(holders), key.Issuer.Root, key.Threshold)
-	case t.makeShorterIssuance(lifetime).NotAfter > key.NotAfter:
-		return schema.Refuse(schema.Conflict, "the chain of RSA root %d expires at %s: the admins must deal again", key.Issuer.Root, key.NotAfter.Time().UTC().Format(time.RFC3339))
 	case t.rsaCertificateCount == maxRSACertificatesPerBatch:
 		return schema.Refuse(schema.Overloaded, "the batch already has %d RSA certificates", maxRSACertificatesPerBatch)
 	default:

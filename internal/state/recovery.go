@@ -178,7 +178,7 @@ func (t *transaction) adoptRoots(keys *keyState) {
 			adopted.Bundle.ExtraRoots = append(adopted.Bundle.ExtraRoots, root)
 		}
 	}
-	adopted.RSAKeys, adopted.Bundle.RSARoots = roots.RSAKeys, roots.Bundle.RSARoots
+	adopted.RSAKeys, adopted.Bundle.RSARoots, adopted.Bundle.JWTKeys = roots.RSAKeys, roots.Bundle.RSARoots, roots.Bundle.JWTKeys
 	adopted.retainRSARoots(func(id schema.RSARootID) bool {
 		return slices.Contains(keys.RSARoots, id) && (roots.getRSAStatus(id) == 0 || len(adopted.Bundle.Roots) > 0) && !adopted.isReplacing()
 	})

@@ -55,7 +55,7 @@ func (t *transaction) executeRequest(request *VerifiedRequest, outcome *Outcome)
 		t.storeRecord(makeRequestKey(request), &committedRequest{outcome.Index})
 	}
 	switch request.Operation.(type) {
-	case *schema.Issue:
+	case *schema.Issue, *schema.IssueJWT:
 		t.appendCertificate(request, outcome)
 	case *schema.RenewTransport:
 		t.appendTransportCertificate(request, outcome)
@@ -129,6 +129,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 	switch o := request.Operation.(type) {
 	case *schema.Issue:
 		return t.planLease(request, target, o.Incarnation, o.Address, o.Options)
+	case *schema.IssueJWT:
+		return t.planIssueJWT(request, o)
 	case *schema.Register:
 		return t.planLease(request, target, o.Incarnation, o.Address, o.Options)
 	case *schema.Deregister:

@@ -198,7 +198,7 @@ func (t *transaction) chooseTerms(o *schema.Issue, host *host, grant *parsedGran
 	roots := t.cluster.getRoots()
 	t.terms = schema.CertificateTerms{Issuer: roots.getActiveIssuer(), BundleVersion: roots.Bundle.Version, Subject: grant.Subject, DistributionPoint: roots.DistributionPoint}
 	if o.UsesRSA {
-		t.terms.Issuer, t.terms.RSAIssuer = schema.Issuer{}, roots.findRSAKeyByStatus(schema.RootActive).Issuer
+		t.terms.Issuer, t.terms.RSAIssuer = schema.Issuer{}, roots.findActiveRSAKey(false).Issuer
 		t.rsaCertificateCount++
 	}
 }

@@ -19,7 +19,7 @@ import (
 //
 //	uncertified -> pending -> active -> retiring -> retired, or from any of them to retired
 //
-// At most one is uncertified or pending, and at most one is active. See journal/rsa-issuer.md.
+// At most one is uncertified or pending, and at most one for certificates and one for JWTs are active. See journal/rsa-issuer.md.
 type RSAKey struct {
 	// Issuer has only Root and Modulus until the root has a certificate.
 	Issuer    schema.RSAIssuer
@@ -31,6 +31,8 @@ type RSAKey struct {
 	Permitted           schema.PermittedNames
 	// Deadline is as in schema.RSARootReport.
 	Deadline time.Duration
+	// JWTLifetime is 0 unless the key signs JWTs.
+	JWTLifetime time.Duration
 }
 
 // Wire implements the canonical encoding.
@@ -43,6 +45,7 @@ func (k *RSAKey) Wire(c *wire.Codec) {
 	k.NotAfter.Wire(c)
 	k.Permitted.Wire(c)
 	schema.WireDuration(c, &k.Deadline)
+	schema.WireDuration(c, &k.JWTLifetime)
 }
 
 // FindHolder returns the index of member in Dealing.Holders, or -1.
@@ -85,36 +88,61 @@ func (v *View) ReportRSARoots() (reports []schema.RSARootReport) {
 			ID: key.Issuer.Root, Status: v.cluster.getRoots().getRSAStatus(key.Issuer.Root), NotAfter: key.NotAfter, BitCount: 8 * len(key.Dealing.Modulus),
 			KeyHash: sha256.Sum256(key.Dealing.Modulus), Deadline: key.Deadline, Threshold: int(key.Threshold), Holders: holders, AwaitedHolders: awaited,
 		})
+		if key.SignsJWTs() {
+			reports[len(reports)-1].JWTIssuerURL = key.Issuer.Name
+		}
 	}
 	return reports
 }
 
 func (s *rootSet) findRSAKey(id schema.RSARootID) *RSAKey {
-	if index := slices.IndexFunc(s.RSAKeys, func(key RSAKey) bool { return key.Issuer.Root == id }); index >= 0 {
-		return &s.RSAKeys[index]
+	return s.findRSAKeyFunc(func(key *RSAKey) bool { return key.Issuer.Root == id })
+}
+
+// findRSAStatus returns the field of the bundle with the status of a root or a JWT key, or nil.
+func (s *rootSet) findRSAStatus(id schema.RSARootID) *schema.RootStatus {
+	if index := slices.IndexFunc(s.Bundle.RSARoots, func(root schema.RSARoot) bool { return root.ID == id }); index >= 0 {
+		return &s.Bundle.RSARoots[index].Status
+	}
+	if index := slices.IndexFunc(s.Bundle.JWTKeys, func(key schema.JWTKey) bool { return key.ID == id }); index >= 0 {
+		return &s.Bundle.JWTKeys[index].Status
 	}
 	return nil
 }
 
 // getRSAStatus returns 0 for a root that is not in the bundle.
 func (s *rootSet) getRSAStatus(id schema.RSARootID) schema.RootStatus {
-	if index := slices.IndexFunc(s.Bundle.RSARoots, func(root schema.RSARoot) bool { return root.ID == id }); index >= 0 {
-		return s.Bundle.RSARoots[index].Status
+	if status := s.findRSAStatus(id); status != nil {
+		return *status
 	}
 	return 0
 }
 
-func (s *rootSet) findRSAKeyByStatus(status schema.RootStatus) *RSAKey {
-	if index := slices.IndexFunc(s.RSAKeys, func(key RSAKey) bool { return s.getRSAStatus(key.Issuer.Root) == status }); index >= 0 {
-		return &s.RSAKeys[index]
+func (s *rootSet) findRSAKeyFunc(isSelected func(*RSAKey) bool) *RSAKey {
+	for index := range s.RSAKeys {
+		if key := &s.RSAKeys[index]; isSelected(key) {
+			return key
+		}
 	}
 	return nil
+}
+
+func (s *rootSet) findRSAKeyByStatus(status schema.RootStatus) *RSAKey {
+	return s.findRSAKeyFunc(func(key *RSAKey) bool { return s.getRSAStatus(key.Issuer.Root) == status })
+}
+
+// findActiveRSAKey returns the key that signs JWTs, or the one that signs certificates, or nil.
+func (s *rootSet) findActiveRSAKey(signsJWTs bool) *RSAKey {
+	return s.findRSAKeyFunc(func(key *RSAKey) bool {
+		return key.SignsJWTs() == signsJWTs && s.getRSAStatus(key.Issuer.Root) == schema.RootActive
+	})
 }
 
 // retainRSARoots retires the others. The caller gives the bundle a new version.
 func (s *rootSet) retainRSARoots(isKept func(schema.RSARootID) bool) {
 	s.RSAKeys = slices.DeleteFunc(s.RSAKeys, func(key RSAKey) bool { return !isKept(key.Issuer.Root) })
 	s.Bundle.RSARoots = slices.DeleteFunc(s.Bundle.RSARoots, func(root schema.RSARoot) bool { return !isKept(root.ID) })
+	s.Bundle.JWTKeys = slices.DeleteFunc(s.Bundle.JWTKeys, func(key schema.JWTKey) bool { return !isKept(key.ID) })
 }
 
 func validateRSAOperation(operation schema.Operation) error {
@@ -132,6 +160,8 @@ func validateRSAOperation(operation schema.Operation) error {
 			return errors.New("the subject or the key identifier is not that of the certificate")
 		}
 		return cmp.Or(pki.CheckIssuerName(o.Name), o.Permitted.Validate(), validateRotationDelay(o.Delay))
+	case *schema.EnableJWTKey:
+		return cmp.Or(o.Validate(), validateRotationDelay(o.Delay))
 	default:
 		return nil
 	}
@@ -146,6 +176,8 @@ func (t *transaction) planRSARootRequest(request *VerifiedRequest) (effect, *sch
 		return t.planAddRSARoot(o)
 	case *schema.CertifyRSARoot:
 		return t.planCertifyRSARoot(o)
+	case *schema.EnableJWTKey:
+		return t.planEnableJWTKey(o)
 	case *schema.ActivateRSARoot:
 		return func() { t.activateRSARoot(o.Root) }, t.checkRSAActivation(o.Root)
 	case *schema.RetireRSARoot:
@@ -183,13 +215,27 @@ func (t *transaction) planAddRSARoot(o *schema.AddRSARoot) (effect, *schema.Refu
 	}, nil
 }
 
+// loadUnusedRSAKey gives each key one use, for certificates or for JWTs.
+func (t *transaction) loadUnusedRSAKey(id schema.RSARootID) (*RSAKey, *schema.Refusal) {
+	key, refusal := t.loadRSAKey(id)
+	if refusal == nil && key.Issuer.Name != "" {
+		return nil, schema.Refuse(schema.Conflict, "RSA root %d already has a certificate, or signs JWTs", id)
+	}
+	return key, refusal
+}
+
+// scheduleRSAActivation lets the successor of an active key be pending for at least a certificate's lifetime.
+func (t *transaction) scheduleRSAActivation(key *RSAKey, delay time.Duration) {
+	if key.Deadline = t.seal.Age + delay; t.cluster.getRoots().findActiveRSAKey(key.SignsJWTs()) != nil {
+		extendAge(&key.Deadline, t.computeLastCertificateEnd())
+	}
+}
+
 func (t *transaction) planCertifyRSARoot(o *schema.CertifyRSARoot) (effect, *schema.Refusal) {
-	key, refusal := t.loadRSAKey(o.Root)
+	key, refusal := t.loadUnusedRSAKey(o.Root)
 	switch {
 	case refusal != nil:
 		return nil, refusal
-	case key.Issuer.Name != "":
-		return nil, schema.Refuse(schema.Conflict, "RSA root %d already has a certificate", o.Root)
 	case !bytes.Contains(o.Chain[0], key.Dealing.Modulus):
 		return nil, schema.Refuse(schema.Conflict, "the certificate has another key than RSA root %d", o.Root)
 	case o.NotAfter < t.seal.Time+toMilliseconds(o.Delay+2*t.cluster.Parameters.CertificateLifetime):
@@ -198,10 +244,8 @@ func (t *transaction) planCertifyRSARoot(o *schema.CertifyRSARoot) (effect, *sch
 	return func() {
 		bundle, key := t.editBundle(), t.editRoots().findRSAKey(o.Root)
 		key.Issuer.Name, key.Issuer.KeyID = string(o.Name), string(o.KeyID)
-		key.NotBefore, key.NotAfter, key.Permitted, key.Deadline = o.NotBefore, o.NotAfter, o.Permitted, t.seal.Age+o.Delay
-		if t.editRoots().findRSAKeyByStatus(schema.RootActive) != nil {
-			extendAge(&key.Deadline, t.computeLastCertificateEnd())
-		}
+		key.NotBefore, key.NotAfter, key.Permitted = o.NotBefore, o.NotAfter, o.Permitted
+		t.scheduleRSAActivation(key, o.Delay)
 		bundle.RSARoots = append(bundle.RSARoots, schema.RSARoot{ID: o.Root, Status: schema.RootPending, Chain: o.Chain})
 	}, nil
 }
@@ -240,14 +284,13 @@ func (t *transaction) checkRSAActivation(id schema.RSARootID) *schema.Refusal {
 }
 
 func (t *transaction) activateRSARoot(id schema.RSARootID) {
-	bundle := t.editBundle()
-	for i := range bundle.RSARoots {
-		if root := &bundle.RSARoots[i]; root.ID == id {
-			root.Status, t.editRoots().findRSAKey(id).Deadline = schema.RootActive, 0
-		} else if root.Status == schema.RootActive {
-			root.Status, t.editRoots().findRSAKey(root.ID).Deadline = schema.RootRetiring, t.computeLastCertificateEnd()
-		}
+	t.editBundle()
+	roots := t.editRoots()
+	key := roots.findRSAKey(id)
+	if previous := roots.findActiveRSAKey(key.SignsJWTs()); previous != nil {
+		*roots.findRSAStatus(previous.Issuer.Root), previous.Deadline = schema.RootRetiring, t.computeLastCertificateEnd()
 	}
+	*roots.findRSAStatus(id), key.Deadline = schema.RootActive, 0
 }
 
 func (t *transaction) retireRSARoot(id schema.RSARootID) {
@@ -258,7 +301,10 @@ func (t *transaction) retireRSARoot(id schema.RSARootID) {
 // advanceRSARoots runs at the end of a batch.
 func (t *transaction) advanceRSARoots() {
 	roots := t.cluster.getRoots()
-	if key := roots.findRSAKeyByStatus(schema.RootRetiring); key != nil && t.seal.Age > key.Deadline {
+	isExpired := func(key *RSAKey) bool {
+		return roots.getRSAStatus(key.Issuer.Root) == schema.RootRetiring && t.seal.Age > key.Deadline
+	}
+	if key := roots.findRSAKeyFunc(isExpired); key != nil {
 		t.retireRSARoot(key.Issuer.Root)
 	} else if key := roots.findRSAKeyByStatus(schema.RootPending); key != nil && t.seal.Age >= key.Deadline && t.checkRSAActivation(key.Issuer.Root) == nil {
 		if _, awaited := key.listHolders(t.cluster.Membership.Members); len(awaited) == 0 {

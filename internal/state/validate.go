@@ -34,6 +34,8 @@ func validateOperation(operation schema.Operation) error {
 			return cmp.Or(o.Name.Validate(), o.Options.Validate(""))
 		}
 		return cmp.Or(o.Name.Validate(), validateAddress(o.Address), o.Options.Validate(o.Address))
+	case *schema.IssueJWT:
+		return cmp.Or(o.Name.Validate(), schema.ValidateAudiences(o.Audiences))
 	case *schema.Register:
 		return cmp.Or(validateEndpointName(o.Name), validateAddress(o.Address), o.Options.Validate(o.Address))
 	case *schema.Deregister:
@@ -178,8 +180,8 @@ func ValidateGrant(grant *schema.Grant) error {
 		}
 	}
 	for _, issuer := range grant.Issuers {
-		if err := schema.IssuerKind(cmp.Or(issuer, " ")).Validate(); err != nil {
-			return err
+		if !slices.Contains([]schema.IssuerKind{schema.IssuerFROST, schema.IssuerRSA, schema.IssuerJWT}, schema.IssuerKind(issuer)) {
+			return fmt.Errorf("issuer is %q, expected %s, %s or %s", issuer, schema.IssuerFROST, schema.IssuerRSA, schema.IssuerJWT)
 		}
 	}
 	if len(grant.DNSSuffixes) > schema.MaxPermittedNames {

@@ -1,4 +1,4 @@
-// Package workloadapi serves the X.509 profile of the SPIFFE Workload API on a Unix socket.
+// Package workloadapi serves the X.509 and JWT profiles of the SPIFFE Workload API on a Unix socket.
 //
 // Invariants: a caller is identified only by the credentials that the kernel reports for its
 // connection. It receives the keys of the instances that select it and of no others, and is never
@@ -7,6 +7,7 @@
 package workloadapi
 
 import (
+	"context"
 	"crypto/x509"
 	"errors"
 	"math"
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lomafreight/septet/internal/agent/jwt"
 	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/internal/host/revocation"
@@ -36,7 +38,7 @@ const (
 	// MaxConnectionsPerUser is for the socket of the server.
 	MaxConnectionsPerUser   = 256
 	maxStreamsPerConnection = 32
-	maxRequestSize          = 4 << 10
+	maxRequestSize          = 16 << 10
 	maxHeaderSize           = 16 << 10
 	handshakeTimeout        = 10 * time.Second
 	// maxResponseSize is the default limit of gRPC clients.
@@ -78,17 +80,18 @@ type State struct {
 	IsStarting bool
 }
 
-// A service answers the JWT and WIT calls with the code Unimplemented.
+// A service answers the WIT calls with the code Unimplemented.
 type service struct {
 	workload.UnimplementedSpiffeWorkloadAPIServer
 	index *Index
+	jwts  *jwt.Cache
 }
 
 // NewServer returns a server of the instances in index, for connections whose remote address is a unixsocket.Caller.
-func NewServer(index *Index) *grpc.Server {
+func NewServer(index *Index, jwts *jwt.Cache) *grpc.Server {
 	server := grpc.NewServer(grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.MaxRecvMsgSize(maxRequestSize),
 		grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(handshakeTimeout), grpc.ForceServerCodecV2(newListSharingCodec()))
-	workload.RegisterSpiffeWorkloadAPIServer(server, service{index: index})
+	workload.RegisterSpiffeWorkloadAPIServer(server, service{index: index, jwts: jwts})
 	return server
 }
 
@@ -102,13 +105,23 @@ func (s service) FetchX509Bundles(_ *workload.X509BundlesRequest, stream grpc.Se
 
 // streamResponses sends the response for the caller's instances, and again whenever it differs.
 func streamResponses[T proto.Message](stream grpc.ServerStream, index *Index, buildResponse func([]Instance, []State) (T, error)) error {
-	ctx := stream.Context()
+	var sent T
+	return watchCaller(stream.Context(), index, func(instances []Instance, states []State) (isDone bool, _ error) {
+		response, err := buildResponse(instances, states)
+		if err == nil && !proto.Equal(response, sent) {
+			sent, err = response, stream.SendMsg(response)
+		}
+		return err != nil && !errors.Is(err, errResponseDeferred), err
+	})
+}
+
+// watchCaller calls observe with the caller's instances, and after each change. It returns the error of the call that is done.
+func watchCaller(ctx context.Context, index *Index, observe func([]Instance, []State) (isDone bool, _ error)) error {
 	if !slices.Equal(metadata.ValueFromIncomingContext(ctx, securityHeader), []string{"true"}) {
 		return status.Errorf(codes.InvalidArgument, "the request lacks the metadata %s: true", securityHeader)
 	}
 	remote, _ := peer.FromContext(ctx)
 	caller, _ := remote.Addr.(unixsocket.Caller)
-	var sent T
 	for ctx.Err() == nil {
 		instances, changes := index.watchInstances(caller)
 		if len(instances) == 0 {
@@ -124,11 +137,7 @@ func streamResponses[T proto.Message](stream grpc.ServerStream, index *Index, bu
 			events = append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(changed)})
 		}
 		expiry := startExpiryTimer(states)
-		response, err := buildResponse(instances, states)
-		if err == nil && !proto.Equal(response, sent) {
-			sent, err = response, stream.SendMsg(response)
-		}
-		if err != nil && !errors.Is(err, errResponseDeferred) {
+		if isDone, err := observe(instances, states); isDone {
 			return err
 		}
 		reflect.Select(append(events, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(expiry)}))

@@ -36,7 +36,7 @@ func makeSocketPath(t *testing.T) string {
 }
 
 func newTestServer(t *testing.T, index *Index, path string) *unixsocket.Server {
-	api := NewServer(index)
+	api := NewServer(index, nil)
 	t.Cleanup(api.Stop)
 	server := unixsocket.NewServer(unixsocket.Config{
 		Path: path, OpenDirectory: func() (*os.Root, error) { return os.OpenRoot(filepath.Dir(path)) },

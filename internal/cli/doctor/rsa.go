@@ -25,7 +25,8 @@ func (r *Report) checkRSARoots(s *Observation) {
 			r.fail(description, remedy)
 		case root.Margin < len(s.Members)-s.Membership.Quorum():
 			r.warn(description, remedy)
-		case time.Until(root.NotAfter.Time()) < rsaRenewalPeriod && i == len(roots)-1:
+		case root.JWTIssuerURL == "" && time.Until(root.NotAfter.Time()) < rsaRenewalPeriod &&
+			!slices.ContainsFunc(roots[i+1:], func(later schema.RSARootReport) bool { return later.JWTIssuerURL == "" }):
 			r.warn(description, "It expires soon, so deal again: see rsa.md.")
 		}
 		finish("%s", description)
@@ -54,9 +55,12 @@ func AssessRSARoots(members []client.MemberStatus) (roots []schema.RSARootReport
 // DescribeRSARoot returns one line about the status and the margin of root.
 func DescribeRSARoot(root *schema.RSARootReport) string {
 	text := fmt.Sprintf("RSA root %d (%d bits) ", root.ID, root.BitCount)
-	if root.Status == 0 {
-		text += "waits for `septet rsa certify`"
-	} else {
+	switch {
+	case root.Status == 0:
+		text += "waits for `septet rsa certify` or `septet rsa enable-jwt`"
+	case root.JWTIssuerURL != "":
+		text = fmt.Sprintf("JWT key %d (%d bits) of %s is %s", root.ID, root.BitCount, root.JWTIssuerURL, root.Status)
+	default:
 		text += fmt.Sprintf("is %s, and valid until %s", root.Status, root.NotAfter.Time().UTC().Format(time.DateOnly))
 	}
 	if text += fmt.Sprintf(": %d members have a share and %d must sign", root.Threshold+root.Margin, root.Threshold); root.Margin >= 0 {

@@ -54,8 +54,11 @@ type template struct {
 }
 
 // EncodeCertificateTBS returns the TBSCertificate of the entry at index, which is also its serial
-// number. It ignores entry.TBSHash, and does not validate the request's names or key.
+// number. It ignores entry.TBSHash, and does not validate the request's names or key. For a JWT it returns the JWS signing input.
 func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEntry) ([]byte, error) {
+	if operation, isJWT := entry.Request.Operation.(*schema.IssueJWT); isJWT {
+		return p.encodeJWTSigningInput(operation, entry), nil
+	}
 	isRSAIssuer := entry.Terms.RSAIssuer.Root != 0
 	if p = p.selectIssuer(entry.Terms.Issuer); isRSAIssuer {
 		p = p.selectRSAIssuer(&entry.Terms.RSAIssuer)

@@ -19,7 +19,7 @@ const (
 	challengeLifetime = 10 * time.Minute
 )
 
-// The errors of Sign, beside those of Config.LoadDigest.
+// The errors of Sign, beside those of Config.LoadMessage.
 var (
 	ErrTimeout    = errors.New("too few members have sent a valid RSA signature share")
 	ErrUnknownKey = errors.New("the RSA root is retired or unknown")
@@ -38,8 +38,8 @@ type job struct {
 	key      *Key
 	isUrgent bool
 	deadline time.Duration
-	// digest is nil until it is loaded.
-	digest      *thresholdrsa.Digest
+	// message is nil until it is loaded.
+	message     *thresholdrsa.Message
 	shares      map[schema.MemberID][]byte
 	isCombining bool
 	waiters     []func([]byte, error)
@@ -66,10 +66,10 @@ func (i *Issuer) Sign(target Target, isUrgent bool, done func(signature []byte, 
 	j := &job{target: target, key: key, isUrgent: isUrgent, deadline: i.Scheduler.Now() + Timeout, shares: map[schema.MemberID][]byte{}, waiters: []func([]byte, error){done}}
 	i.jobs[target] = j
 	i.requestShares(j)
-	var digest thresholdrsa.Digest
+	var loaded thresholdrsa.Message
 	var err error
-	i.Scheduler.Go(sched.Bulk, func() { digest, err = i.LoadDigest(target) }, func() {
-		if j.digest = &digest; err != nil {
+	i.Scheduler.Go(sched.Bulk, func() { loaded, err = i.LoadMessage(target) }, func() {
+		if j.message = &loaded; err != nil {
 			i.finishJob(j, nil, err)
 		}
 		i.combineShares(j)
@@ -117,13 +117,13 @@ func (i *Issuer) combineShares(j *job) {
 			selected[index] = j.shares[holder]
 		}
 	}
-	if i.jobs[j.target] != j || j.isCombining || j.digest == nil || len(selected) < j.key.Threshold {
+	if i.jobs[j.target] != j || j.isCombining || j.message == nil || len(selected) < j.key.Threshold {
 		return
 	}
 	j.isCombining = true
 	var signature []byte
 	var err error
-	i.Scheduler.Go(sched.Bulk, func() { signature, err = j.key.Combine(*j.digest, selected) }, func() {
+	i.Scheduler.Go(sched.Bulk, func() { signature, err = j.key.Combine(*j.message, selected) }, func() {
 		if j.isCombining = false; err == nil {
 			i.finishJob(j, signature, nil)
 			return
@@ -132,7 +132,7 @@ func (i *Issuer) combineShares(j *job) {
 		indexes := slices.Sorted(maps.Keys(selected))
 		if !slices.ContainsFunc(indexes, func(index int) bool { return i.challenges[j.key.Holders[index]] != nil }) {
 			for _, index := range indexes {
-				added := &challenge{proofRequest: proofRequest{j.target.Root, *j.digest, selected[index]}, key: j.key, deadline: i.Scheduler.Now() + challengeLifetime}
+				added := &challenge{proofRequest: proofRequest{j.target.Root, *j.message, selected[index]}, key: j.key, deadline: i.Scheduler.Now() + challengeLifetime}
 				i.challenges[j.key.Holders[index]] = added
 				i.requestProof(j.key.Holders[index], added)
 			}
@@ -155,13 +155,13 @@ func (i *Issuer) requestProof(member schema.MemberID, open *challenge) {
 // receiveProof verifies at most one invalid proof for each challenge.
 func (i *Issuer) receiveProof(from schema.MemberID, reply *proofReply) {
 	open := i.challenges[from]
-	if open == nil || open.isVerifying || open.Digest != reply.Digest {
+	if open == nil || open.isVerifying || open.Message.Digest != reply.Digest {
 		return
 	}
 	open.isVerifying = true
 	proof, isValid := slices.Clone(reply.Proof), false
 	i.Scheduler.Go(sched.Bulk, func() {
-		isValid = open.key.VerifyShare(slices.Index(open.key.Holders, from), open.Digest, open.Share, proof)
+		isValid = open.key.VerifyShare(slices.Index(open.key.Holders, from), open.Message, open.Share, proof)
 	}, func() {
 		if !isValid {
 			i.ReportCulprit(from, errInvalidProof)

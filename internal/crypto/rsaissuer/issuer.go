@@ -2,7 +2,7 @@
 // signature share, and combines the first that suffice. See journal/rsa-issuer.md.
 //
 // Invariants:
-//   - A holder releases a share only for a digest that Config.LoadDigest has derived. A challenge releases none.
+//   - A holder releases a share only for a message that Config.LoadMessage has derived. A challenge releases none.
 //   - Only a verified signature is returned. A member that sends a wrong share delays one coordinator once per challengeLifetime.
 //   - Each peer has a bounded queue, the queues share the workers' time equally, and at most maxWorkers shares are computed at a time.
 package rsaissuer
@@ -24,7 +24,7 @@ const (
 	retransmissionInterval = time.Second
 )
 
-// A Target is what root signs for the log entry at Index: a certificate, or the CRL of a bundle entry.
+// A Target is what root signs for the log entry at Index: a certificate, a JWT, or the CRL of a bundle entry.
 type Target struct {
 	Root  schema.RSARootID
 	Index int64
@@ -56,8 +56,8 @@ type Config struct {
 	FindKey func(schema.RSARootID) *Key
 	// IsAvailable reports whether the entry at index is durable, and shares may be released.
 	IsAvailable func(index int64) bool
-	// LoadDigest derives what to sign from the member's own log. It runs off the loop.
-	LoadDigest func(Target) (thresholdrsa.Digest, error)
+	// LoadMessage derives what to sign from the member's own log. It runs off the loop.
+	LoadMessage func(Target) (thresholdrsa.Message, error)
 	// IsBusy reports whether other work has a backlog, which then leaves one worker.
 	IsBusy        func() bool
 	ReportCulprit func(schema.MemberID, error)

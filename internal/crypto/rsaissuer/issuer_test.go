@@ -36,8 +36,8 @@ type testCluster struct {
 	sent map[string]int
 }
 
-func makeDigest(index int64) thresholdrsa.Digest {
-	return thresholdrsa.Digest{byte(index), byte(index >> 8)}
+func makeMessage(index int64) thresholdrsa.Message {
+	return thresholdrsa.Message{Digest: [32]byte{byte(index), byte(index >> 8)}}
 }
 
 func newTestCluster() *testCluster {
@@ -50,7 +50,7 @@ func newTestCluster() *testCluster {
 			Self: self, Scheduler: c, Random: random, IsBusy: func() bool { return false }, ReportCulprit: func(schema.MemberID, error) {},
 			FindKey:     func(schema.RSARootID) *Key { return &Key{group, members, shares[index]} },
 			IsAvailable: func(index int64) bool { return index < c.logSize },
-			LoadDigest:  func(target Target) (thresholdrsa.Digest, error) { return makeDigest(target.Index), nil },
+			LoadMessage: func(target Target) (thresholdrsa.Message, error) { return makeMessage(target.Index), nil },
 			Send: func(to schema.MemberID, payload []byte) {
 				delay := oneWayDelay
 				if c.sent[fmt.Sprintf("%T", testutil.Must(messages.Unmarshal(payload)))]++; c.faults[self] != nil {
@@ -66,7 +66,7 @@ func newTestCluster() *testCluster {
 // sign returns the error, and how long the signature has taken.
 func (c *testCluster) sign(t *testing.T, coordinator schema.MemberID, index int64) (duration time.Duration, err error) {
 	t.Helper()
-	start, isDone, digest := c.Now(), false, makeDigest(index)
+	start, isDone, digest := c.Now(), false, makeMessage(index).Digest
 	c.issuers[coordinator].Sign(Target{1, index}, false, func(signature []byte, signErr error) {
 		duration, isDone, err = c.Now()-start, true, signErr
 		if expected := testutil.Must(rsa.SignPKCS1v15(nil, getTestKey(), crypto.SHA256, digest[:])); err == nil && !slices.Equal(signature, expected) {
@@ -102,6 +102,22 @@ func TestNoPairOfFaultyMembersStopsSigning(t *testing.T) {
 	}
 }
 
+func TestLiarsAreFoundUnderABlinding(t *testing.T) {
+	t.Parallel()
+	c, modulus := newTestCluster(), getTestKey().N.Bytes()
+	blinding := testutil.Must(thresholdrsa.NewBlinding(c.issuers[1].Random, modulus, nil))
+	for _, issuer := range c.issuers {
+		issuer.LoadMessage = func(Target) (thresholdrsa.Message, error) {
+			return thresholdrsa.Message{Blinding: string(blinding.Factor)}, nil
+		}
+	}
+	c.faults[1], c.faults[2] = CorruptShare, CorruptShare
+	var blinded []byte
+	c.issuers[7].Sign(Target{1, 0}, false, func(signature []byte, _ error) { blinded = signature })
+	c.RunFor(8 * oneWayDelay)
+	testutil.Must(blinding.Unblind(thresholdrsa.Digest{}, blinded))
+}
+
 func TestThreeSilentMembersCauseATimeout(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster()
@@ -118,7 +134,7 @@ func TestThreeSilentMembersCauseATimeout(t *testing.T) {
 func TestNoShareIsReleasedBeforeItsEntryOrForAChallenge(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster()
-	for _, request := range []message{&shareRequest{Target: Target{1, c.logSize}}, &proofRequest{Root: 1, Digest: makeDigest(c.logSize), Share: make([]byte, 256)}} {
+	for _, request := range []message{&shareRequest{Target: Target{1, c.logSize}}, &proofRequest{Root: 1, Message: makeMessage(c.logSize), Share: make([]byte, 256)}} {
 		testutil.RequireNoError(t, c.issuers[1].Receive(2, messages.Marshal(request)))
 	}
 	if c.RunFor(time.Second); len(c.sent) > 0 {
@@ -191,11 +207,11 @@ func TestPeersWithSlowTasksGetOnlyTheirShareOfTheTime(t *testing.T) {
 	const firstListIndex = 500
 	c := newTestCluster()
 	signer, scheduler, shareCount := c.issuers[1], &timedScheduler{Virtual: c.Virtual}, 0
-	signer.Scheduler, signer.LoadDigest = scheduler, func(target Target) (thresholdrsa.Digest, error) {
+	signer.Scheduler, signer.LoadMessage = scheduler, func(target Target) (thresholdrsa.Message, error) {
 		if target.Index >= firstListIndex {
 			scheduler.jobDuration = 50 * time.Millisecond // A CRL of 25 MB is copied and hashed.
 		}
-		return makeDigest(target.Index), nil
+		return makeMessage(target.Index), nil
 	}
 	signer.Send = func(to schema.MemberID, _ []byte) {
 		if to == 2 {

@@ -33,14 +33,15 @@ func (m *shareReply) Wire(c *wire.Codec) {
 
 // A proofRequest asks its recipient to prove a share that it has sent. It needs no log entry, so it outlasts any.
 type proofRequest struct {
-	Root   schema.RSARootID
-	Digest thresholdrsa.Digest
-	Share  []byte
+	Root    schema.RSARootID
+	Message thresholdrsa.Message
+	Share   []byte
 }
 
 func (m *proofRequest) Wire(c *wire.Codec) {
 	m.Root.Wire(c)
-	c.Fixed(m.Digest[:])
+	c.Fixed(m.Message.Digest[:])
+	c.String(&m.Message.Blinding, schema.MaxModulusLength)
 	c.Bytes(&m.Share, schema.MaxModulusLength)
 }
 

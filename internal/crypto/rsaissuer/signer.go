@@ -32,10 +32,10 @@ type task struct {
 	deadline time.Duration
 }
 
-// A shareKey has the digest, since a recovery can give an index another entry.
+// A shareKey has the message, since a recovery can give an index another entry.
 type shareKey struct {
-	root   schema.RSARootID
-	digest thresholdrsa.Digest
+	root    schema.RSARootID
+	message thresholdrsa.Message
 }
 
 type signer struct {
@@ -114,7 +114,7 @@ func (i *Issuer) runTask(from schema.MemberID, key *Key, next task, done func())
 	}
 	cacheKey := shareKey{root: next.target.Root}
 	var err error
-	i.Scheduler.Go(sched.Bulk, func() { cacheKey.digest, err = i.LoadDigest(next.target) }, func() {
+	i.Scheduler.Go(sched.Bulk, func() { cacheKey.message, err = i.LoadMessage(next.target) }, func() {
 		share := i.shares[cacheKey]
 		reply := func() {
 			if err == nil && i.IsAvailable(next.target.Index) {
@@ -126,7 +126,7 @@ func (i *Issuer) runTask(from schema.MemberID, key *Key, next task, done func())
 			reply()
 			return
 		}
-		i.Scheduler.Go(sched.Bulk, func() { share = key.SignShare(key.Share, cacheKey.digest) }, func() {
+		i.Scheduler.Go(sched.Bulk, func() { share = key.SignShare(key.Share, cacheKey.message) }, func() {
 			if len(i.shares) == maxCachedShares {
 				clear(i.shares)
 			}
@@ -143,12 +143,12 @@ func (i *Issuer) proveShare(from schema.MemberID, key *Key, claim *proofRequest,
 	var proof []byte
 	i.Scheduler.Go(sched.Bulk, func() {
 		defer clear(nonce)
-		if err == nil && subtle.ConstantTimeCompare(key.SignShare(key.Share, claim.Digest), claim.Share) == 1 {
-			proof, _ = key.ProveShare(bytes.NewReader(nonce), slices.Index(key.Holders, i.Self), key.Share, claim.Digest, claim.Share) // The nonce is long enough.
+		if err == nil && subtle.ConstantTimeCompare(key.SignShare(key.Share, claim.Message), claim.Share) == 1 {
+			proof, _ = key.ProveShare(bytes.NewReader(nonce), slices.Index(key.Holders, i.Self), key.Share, claim.Message, claim.Share) // The nonce is long enough.
 		}
 	}, func() {
 		if proof != nil {
-			i.sendMessage(from, &proofReply{claim.Digest, proof})
+			i.sendMessage(from, &proofReply{claim.Message.Digest, proof})
 		}
 		done()
 	})

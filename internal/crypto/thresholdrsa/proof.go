@@ -25,24 +25,24 @@ func (g *Group) computeChallenge(index int, xTilde, share *big.Int, vPrime, xPri
 }
 
 // ProveShare returns c and z, which prove that share is the result of SignShare for the holder at index, up to a square root of 1.
-func (g *Group) ProveShare(random io.Reader, index int, keyShare []byte, digest Digest, share []byte) ([]byte, error) {
+func (g *Group) ProveShare(random io.Reader, index int, keyShare []byte, message Message, share []byte) ([]byte, error) {
 	r := make([]byte, g.getNonceLength())
 	defer clear(r)
 	if _, err := io.ReadFull(random, r); err != nil {
 		return nil, fmt.Errorf("draw the nonce of a proof: %w", err)
 	}
-	xTilde := g.raiseToDelta(digest, 4)
+	xTilde := g.raiseToDelta(message, 4)
 	c := g.computeChallenge(index, xTilde, toInteger(share), g.raiseToSecret(toInteger(g.Base), r), g.raiseToSecret(xTilde, r))
 	z := new(big.Int).Mul(toInteger(keyShare), toInteger(c))
 	return slices.Concat(c, z.Add(z, toInteger(r)).FillBytes(make([]byte, len(r)+1))), nil
 }
 
 // VerifyShare checks the result of ProveShare.
-func (g *Group) VerifyShare(index int, digest Digest, share, proof []byte) bool {
+func (g *Group) VerifyShare(index int, message Message, share, proof []byte) bool {
 	if !g.isResidue(share) || len(proof) != challengeLength+g.getNonceLength()+1 {
 		return false
 	}
-	minusC, z, xTilde := new(big.Int).Neg(toInteger(proof[:challengeLength])), toInteger(proof[challengeLength:]), g.raiseToDelta(digest, 4)
+	minusC, z, xTilde := new(big.Int).Neg(toInteger(proof[:challengeLength])), toInteger(proof[challengeLength:]), g.raiseToDelta(message, 4)
 	// v' = v^z · v_i^(-c), and x' = x̃^z · x_i^(-2c).
 	vPrime := g.multiplyPowers([]*big.Int{toInteger(g.Base), toInteger(g.VerificationKeys[index])}, []*big.Int{z, minusC})
 	xPrime := g.multiplyPowers([]*big.Int{xTilde, toInteger(share)}, []*big.Int{z, new(big.Int).Lsh(minusC, 1)})

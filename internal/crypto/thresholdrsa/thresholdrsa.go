@@ -1,7 +1,7 @@
 // Package thresholdrsa implements Protocol 1 of Victor Shoup, "Practical Threshold Signatures" (Eurocrypt 2000), with
 // the padding of RSASSA-PKCS1-v1_5 and SHA-256 as its hash function. Comments give the paper's symbols. See journal/rsa-issuer.md.
 //
-// Invariants: a signature equals that of crypto/rsa under the dealt key. Each exponentiation with a secret takes constant
+// Invariants: a signature without a blinding equals that of crypto/rsa under the dealt key. Each exponentiation with a key share or its nonce takes constant
 // time, apart from those of the dealer, which runs offline.
 package thresholdrsa
 
@@ -25,6 +25,13 @@ const digestInfoPrefix = "\x30\x31\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x
 
 // A Digest is the SHA-256 of a message.
 type Digest = [sha256.Size]byte
+
+// A Message is what the holders sign. Its x is the padded Digest, times Blinding.
+type Message struct {
+	Digest Digest
+	// Blinding is empty, or the Factor of a Blinding for which VerifyBlinding holds.
+	Blinding string
+}
 
 // A PublicKey is the public result of Deal. Each number is big-endian, and as long as Modulus.
 type PublicKey struct {
@@ -74,19 +81,25 @@ func toInteger(value []byte) *big.Int { return new(big.Int).SetBytes(value) }
 
 func (g *Group) toBytes(value *big.Int) []byte { return value.FillBytes(make([]byte, len(g.Modulus))) }
 
-func (g *Group) isResidue(value []byte) bool {
-	return len(value) == len(g.Modulus) && slices.Compare(value, g.Modulus) < 0
+func (g *Group) isResidue(value []byte) bool { return isResidue(g.Modulus, value) }
+
+func isResidue(modulus, value []byte) bool {
+	return len(value) == len(modulus) && slices.Compare(value, modulus) < 0
 }
 
-// encodeDigest returns x.
-func (g *Group) encodeDigest(digest Digest) *big.Int {
-	suffix := slices.Concat([]byte{0}, []byte(digestInfoPrefix), digest[:])
-	return toInteger(slices.Concat([]byte{0, 1}, slices.Repeat([]byte{0xff}, len(g.Modulus)-len(suffix)-2), suffix))
+// encodeMessage returns x.
+func encodeMessage(modulus []byte, message Message) *big.Int {
+	suffix := slices.Concat([]byte{0}, []byte(digestInfoPrefix), message.Digest[:])
+	x := toInteger(slices.Concat([]byte{0, 1}, slices.Repeat([]byte{0xff}, len(modulus)-len(suffix)-2), suffix))
+	if message.Blinding != "" {
+		x.Mod(x.Mul(x, toInteger([]byte(message.Blinding))), toInteger(modulus))
+	}
+	return x
 }
 
 // raiseToDelta returns x^(factor·Δ).
-func (g *Group) raiseToDelta(digest Digest, factor int64) *big.Int {
-	return new(big.Int).Exp(g.encodeDigest(digest), new(big.Int).Mul(g.delta, big.NewInt(factor)), g.modulus)
+func (g *Group) raiseToDelta(message Message, factor int64) *big.Int {
+	return new(big.Int).Exp(encodeMessage(g.Modulus, message), new(big.Int).Mul(g.delta, big.NewInt(factor)), g.modulus)
 }
 
 // raiseToSecret takes a time that depends only on the length of exponent.
@@ -114,15 +127,15 @@ func (g *Group) IsKeyShare(index int, keyShare []byte) bool {
 }
 
 // SignShare returns the signature share x_i = x^(2Δ·s_i).
-func (g *Group) SignShare(keyShare []byte, digest Digest) []byte {
-	return g.raiseToSecret(g.raiseToDelta(digest, 2), keyShare)
+func (g *Group) SignShare(keyShare []byte, message Message) []byte {
+	return g.raiseToSecret(g.raiseToDelta(message, 2), keyShare)
 }
 
 // ErrInvalidShare says that at least one of the combined signature shares is wrong.
 var ErrInvalidShare = errors.New("the signature shares do not combine to a valid signature")
 
 // Combine returns the verified signature from the signature shares of Threshold holders, by their indexes.
-func (g *Group) Combine(digest Digest, shares map[int][]byte) ([]byte, error) {
+func (g *Group) Combine(message Message, shares map[int][]byte) ([]byte, error) {
 	if len(shares) != g.Threshold {
 		return nil, fmt.Errorf("%d signature shares are given, expected %d", len(shares), g.Threshold)
 	}
@@ -147,8 +160,8 @@ func (g *Group) Combine(digest Digest, shares map[int][]byte) ([]byte, error) {
 		return nil, ErrInvalidShare
 	}
 	new(big.Int).GCD(a, b, new(big.Int).Lsh(new(big.Int).Mul(g.delta, g.delta), 2), big.NewInt(PublicExponent))
-	y := g.multiplyPowers([]*big.Int{w, g.encodeDigest(digest)}, []*big.Int{a, b})
-	if y == nil || !Verify(g.Modulus, digest, g.toBytes(y)) {
+	y := g.multiplyPowers([]*big.Int{w, encodeMessage(g.Modulus, message)}, []*big.Int{a, b})
+	if y == nil || !VerifyMessage(g.Modulus, message, g.toBytes(y)) {
 		return nil, ErrInvalidShare
 	}
 	return g.toBytes(y), nil
@@ -162,4 +175,14 @@ func MakeRSAKey(modulus []byte) *rsa.PublicKey {
 // Verify reports whether signature is valid under the key with modulus.
 func Verify(modulus []byte, digest Digest, signature []byte) bool {
 	return rsa.VerifyPKCS1v15(MakeRSAKey(modulus), crypto.SHA256, digest[:], signature) == nil
+}
+
+// VerifyMessage is Verify for a message that may have a blinding.
+func VerifyMessage(modulus []byte, message Message, signature []byte) bool {
+	if message.Blinding == "" {
+		return Verify(modulus, message.Digest, signature)
+	}
+	n := toInteger(modulus)
+	return CheckBitCount(n.BitLen()) == nil && isResidue(modulus, signature) &&
+		new(big.Int).Exp(toInteger(signature), big.NewInt(PublicExponent), n).Cmp(encodeMessage(modulus, message)) == 0
 }

@@ -29,7 +29,7 @@ func TestEveryQuorumGivesTheSignatureOfCryptoRSA(t *testing.T) {
 		expected := testutil.Must(rsa.SignPKCS1v15(nil, key, crypto.SHA256, digest[:]))
 		var shares [][]byte
 		for index, keyShare := range keyShares {
-			if shares = append(shares, group.SignShare(keyShare, digest)); !group.IsKeyShare(index, keyShare) || group.IsKeyShare((index+1)%holderCount, keyShare) {
+			if shares = append(shares, group.SignShare(keyShare, Message{Digest: digest})); !group.IsKeyShare(index, keyShare) || group.IsKeyShare((index+1)%holderCount, keyShare) {
 				t.Fatalf("IsKeyShare does not accept key share %d at just its index", index)
 			}
 		}
@@ -40,7 +40,7 @@ func TestEveryQuorumGivesTheSignatureOfCryptoRSA(t *testing.T) {
 					selected[index] = share
 				}
 			}
-			if actual, err := group.Combine(digest, selected); len(selected) == threshold && !slices.Equal(actual, expected) || len(selected) != threshold && err == nil {
+			if actual, err := group.Combine(Message{Digest: digest}, selected); len(selected) == threshold && !slices.Equal(actual, expected) || len(selected) != threshold && err == nil {
 				t.Errorf("holders %b of %d give the signature %x and the error %v", subset, holderCount, actual, err)
 			}
 		}
@@ -53,9 +53,9 @@ func TestFourSharesDoNotSign(t *testing.T) {
 	group.Threshold = 4
 	shares := map[int][]byte{}
 	for index := range 4 {
-		shares[index] = group.SignShare(keyShares[index], Digest{})
+		shares[index] = group.SignShare(keyShares[index], Message{})
 	}
-	if _, err := group.Combine(Digest{}, shares); !errors.Is(err, ErrInvalidShare) {
+	if _, err := group.Combine(Message{}, shares); !errors.Is(err, ErrInvalidShare) {
 		t.Errorf("error is %v, expected ErrInvalidShare", err)
 	}
 }
@@ -63,7 +63,7 @@ func TestFourSharesDoNotSign(t *testing.T) {
 func TestProofHoldsForExactlyTheSharesThatCombine(t *testing.T) {
 	t.Parallel()
 	key, group, keyShares := dealTestKey(5, 7)
-	digest, random, shares := Digest{1}, rand.NewChaCha8([32]byte{1}), map[int][]byte{}
+	digest, random, shares := Message{Digest: Digest{1}}, rand.NewChaCha8([32]byte{1}), map[int][]byte{}
 	for index := range 5 {
 		shares[index] = group.SignShare(keyShares[index], digest)
 	}
@@ -73,7 +73,7 @@ func TestProofHoldsForExactlyTheSharesThatCombine(t *testing.T) {
 		isValid bool
 	}{
 		"valid": {valid, true}, "negated": {group.toBytes(new(big.Int).Sub(key.N, toInteger(valid))), true},
-		"of another digest": {group.SignShare(keyShares[2], Digest{2}), false}, "of another holder": {group.SignShare(keyShares[6], digest), false},
+		"of another digest": {group.SignShare(keyShares[2], Message{Digest: Digest{2}}), false}, "of another holder": {group.SignShare(keyShares[6], digest), false},
 		"zero": {make([]byte, len(valid)), false}, "a factor": {group.toBytes(key.Primes[0]), false}, "the modulus": {group.Modulus, false}, "short": {valid[1:], false},
 	} {
 		shares[2] = test.share
@@ -82,7 +82,7 @@ func TestProofHoldsForExactlyTheSharesThatCombine(t *testing.T) {
 		if isProven := group.VerifyShare(2, digest, test.share, proof); isProven != test.isValid || (err == nil) != test.isValid {
 			t.Errorf("for the share %q, VerifyShare returns %v and Combine the error %v", name, isProven, err)
 		}
-		if group.VerifyShare(3, digest, test.share, proof) || group.VerifyShare(2, Digest{3}, test.share, proof) || group.VerifyShare(2, digest, test.share, proof[1:]) {
+		if group.VerifyShare(3, digest, test.share, proof) || group.VerifyShare(2, Message{Digest: Digest{3}}, test.share, proof) || group.VerifyShare(2, digest, test.share, proof[1:]) {
 			t.Errorf("the proof of the share %q holds for another holder or digest, or truncated", name)
 		}
 	}
@@ -105,16 +105,16 @@ func BenchmarkSignature(b *testing.B) {
 	_, group, keyShares := dealTestKey(5, 7)
 	shares := map[int][]byte{}
 	for index := range 5 {
-		shares[index] = group.SignShare(keyShares[index], Digest{})
+		shares[index] = group.SignShare(keyShares[index], Message{})
 	}
 	b.Run("share", func(b *testing.B) {
 		for b.Loop() {
-			group.SignShare(keyShares[0], Digest{})
+			group.SignShare(keyShares[0], Message{})
 		}
 	})
 	b.Run("combine", func(b *testing.B) {
 		for b.Loop() {
-			testutil.Must(group.Combine(Digest{}, shares))
+			testutil.Must(group.Combine(Message{}, shares))
 		}
 	})
 }

@@ -26,6 +26,8 @@ func getRequestSubject(submit *protocol.RelayedSubmit) (subject requestSubject) 
 	switch subject.operationType = reflect.TypeOf(request.Operation); operation := request.Operation.(type) {
 	case *schema.Issue:
 		subject.instance = operation.Name
+	case *schema.IssueJWT:
+		subject.instance = operation.Name
 	case *schema.Register:
 		subject.instance = operation.Name
 	case *schema.Deregister:

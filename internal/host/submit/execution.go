@@ -158,7 +158,7 @@ func isPrunedCommit(err error) bool {
 func selectRoute(operation schema.Operation) peers.Route {
 	switch operation.(type) {
 	case *schema.Issue, *schema.Register, *schema.Deregister, *schema.Release, *schema.Enroll, *schema.RotateHostKey,
-		*schema.RenewEnrolment, *schema.OpenIncarnation, *schema.MarkHostUp, *schema.MarkSenderUp:
+		*schema.IssueJWT, *schema.RenewEnrolment, *schema.OpenIncarnation, *schema.MarkHostUp, *schema.MarkSenderUp:
 		return peers.ViaRelays
 	default:
 		return peers.Direct
@@ -167,11 +167,14 @@ func selectRoute(operation schema.Operation) peers.Route {
 
 // verifyCommit completes sent from the reply that claims to commit its request.
 func verifyCommit(chain *verify.Chain, sent Result, reply *protocol.Committed, needsCertificate bool) (_ *Result, err error) {
+	_, isJWT := sent.Request.Operation.(*schema.IssueJWT)
 	switch sent.Receipt = &reply.Receipt; {
 	case !needsCertificate:
 		err = chain.VerifyCommit(sent.Receipt, sent.Request)
 	case sent.Receipt.Head.OriginSignature == nil:
 		err = invalid.Errorf("receipt lacks the origin signature")
+	case isJWT:
+		sent.BlindedSignature, err = reply.Signed, chain.VerifyBlindedJWT(reply.Signed, sent.Receipt, sent.Request)
 	default:
 		var entry *schema.CertificateEntry
 		if sent.Leaf, entry, err = chain.VerifyCertificateWithEntry(reply.Signed, sent.Receipt, sent.Request); err == nil {

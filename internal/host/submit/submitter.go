@@ -56,7 +56,7 @@ type Request struct {
 	Validity time.Duration
 	// Signed is sent as it is. If it has committed and not expired, the result is that of the original entry.
 	Signed *schema.Request
-	// NeedsCertificate accepts only a reply with the certificate of an Issue.
+	// NeedsCertificate accepts only a reply with the certificate of an Issue, or the blinded signature of an IssueJWT.
 	NeedsCertificate bool
 	// FailsOverQuota makes a refusal as schema.QuotaExceeded end the call, which otherwise waits for the quota.
 	FailsOverQuota bool
@@ -71,9 +71,10 @@ func Fixed(operation schema.Operation) func(*schema.Head) schema.Operation {
 type Result struct {
 	Request *schema.Request
 	Receipt *schema.Receipt
-	// Leaf and the BundleVersion of its entry are set for a Request with NeedsCertificate.
-	Leaf          *x509.Certificate
-	BundleVersion int64
+	// Leaf and the BundleVersion of its entry are set for a Request with NeedsCertificate, or BlindedSignature if that is an IssueJWT.
+	Leaf             *x509.Certificate
+	BundleVersion    int64
+	BlindedSignature []byte
 	// Signers is nil for a Request.Signed, unless it has completed a RotateHostKey.
 	Signers []ed25519.PrivateKey
 	// IsByHost says that the author was the host key when the request was sent.

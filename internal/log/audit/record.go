@@ -38,7 +38,8 @@ type Record struct {
 	Service   string    `json:"service,omitempty"`
 	Instance  string    `json:"instance,omitempty"`
 	// Host signed the request, or is the one that it enrols or revokes.
-	Host    string `json:"host,omitempty"`
+	Host string `json:"host,omitempty"`
+	// Address is that of an endpoint, or the start of the audiences of a JWT.
 	Address string `json:"address,omitempty"`
 	RecordDetails
 	// Change is not stored. A caller may describe the request in it.
@@ -171,6 +172,9 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	case *schema.Register:
 		record.Address, record.Aliases, record.AgeSpan = o.Address, joinAliases(o.Options), a.getLongerLifetime(view)
 		record.Expiry = record.Time.Add(record.AgeSpan)
+	case *schema.IssueJWT:
+		audiences := strings.Join(o.Audiences, ",")
+		name, target, record.Address = o.Name, &o.Name, audiences[:min(len(audiences), schema.MaxAddressLength)]
 	case *schema.RevokeCertificate:
 		name = o.Name
 	case *schema.RevokeInstance:

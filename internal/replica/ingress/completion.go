@@ -54,7 +54,7 @@ type result struct {
 
 func (s *submission) isCertificate() bool {
 	switch s.Verified.Operation.(type) {
-	case *schema.Issue, *schema.RenewTransport:
+	case *schema.Issue, *schema.RenewTransport, *schema.IssueJWT:
 		return true
 	default:
 		return false

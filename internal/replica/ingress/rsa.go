@@ -14,7 +14,8 @@ const rsaRetryDelay = 500 * time.Millisecond
 
 func (s *submission) usesRSA() bool {
 	issue, isIssue := s.Verified.Operation.(*schema.Issue)
-	return isIssue && issue.UsesRSA
+	_, isJWT := s.Verified.Operation.(*schema.IssueJWT)
+	return isIssue && issue.UsesRSA || isJWT
 }
 
 // reserveRSABacklog refuses before the log what the RSA signers could not finish soon. It charges a caller and not

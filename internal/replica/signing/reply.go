@@ -25,15 +25,17 @@ func (s *Signer) BuildReply(index int64, head *schema.Head, signature *schema.Si
 	return reply
 }
 
-// BuildRSAReply is BuildReply for the certificate of an RSA root.
+// BuildRSAReply is BuildReply for the certificate of an RSA root. For a JWT the reply has only the blinded signature.
 func (s *Signer) BuildRSAReply(target rsaissuer.Target, head *schema.Head, signature []byte) protocol.Message {
 	reply := s.BuildReply(target.Index, head, nil)
 	if committed, isCommitted := reply.(*protocol.Committed); isCommitted {
-		tbs, err := s.deriveRSATBS(target, committed.Receipt.Entry)
+		tbs, jwt, err := s.deriveRSATBS(target, committed.Receipt.Entry)
 		if err != nil {
 			return RefuseLogged(target.Index, err)
 		}
-		committed.Signed = pki.AssembleRSA(tbs, signature)
+		if committed.Signed = signature; jwt == nil {
+			committed.Signed = pki.AssembleRSA(tbs, signature)
+		}
 	}
 	return reply
 }

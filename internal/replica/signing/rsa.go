@@ -32,15 +32,26 @@ func (s *Signer) newRSAIssuer() *rsaissuer.Issuer {
 			s.Peers.SendOn(transport.LaneBulk, to, &peermsg.RSASigning{Payload: payload})
 		},
 		IsAvailable: func(index int64) bool { return !s.IsPromised() && index < s.Executor.GetSize() },
-		LoadDigest: func(target rsaissuer.Target) (thresholdrsa.Digest, error) {
-			encoded, err := s.Ledger.Log.ReadEntry(target.Index)
-			if err != nil {
-				return thresholdrsa.Digest{}, err
-			}
-			tbs, err := s.deriveRSATBS(target, encoded)
-			return sha256.Sum256(tbs), err
-		},
+		LoadMessage: s.loadRSAMessage,
 	})
+}
+
+// loadRSAMessage runs off the loop. Without the proof of a blinding, its author could have any message signed.
+func (s *Signer) loadRSAMessage(target rsaissuer.Target) (message thresholdrsa.Message, err error) {
+	encoded, err := s.Ledger.Log.ReadEntry(target.Index)
+	if err != nil {
+		return message, err
+	}
+	tbs, jwt, err := s.deriveRSATBS(target, encoded)
+	if message.Digest = sha256.Sum256(tbs); err != nil || jwt == nil {
+		return message, err
+	}
+	key := s.Executor.GetView().FindRSAKey(target.Root)
+	if key == nil || !thresholdrsa.VerifyBlinding(key.Dealing.Modulus, jwt.BuildBlindingContext(), jwt.Blinding, jwt.BlindingProof) {
+		return message, fmt.Errorf("the blinding of entry %d has no valid proof for RSA key %d", target.Index, target.Root)
+	}
+	message.Blinding = string(jwt.Blinding)
+	return message, nil
 }
 
 func (s *Signer) findRSAKey(root schema.RSARootID) *rsaissuer.Key {
@@ -62,8 +73,8 @@ func (s *Signer) findRSAKey(root schema.RSARootID) *rsaissuer.Key {
 	return key
 }
 
-// deriveRSATBS is deriveTBS for an RSA root.
-func (s *Signer) deriveRSATBS(target rsaissuer.Target, encoded []byte) ([]byte, error) {
+// deriveRSATBS is deriveTBS for an RSA key. It also returns the operation of a JWT, and otherwise nil.
+func (s *Signer) deriveRSATBS(target rsaissuer.Target, encoded []byte) ([]byte, *schema.IssueJWT, error) {
 	view := s.Executor.GetView()
 	parsed, err := schema.ParseEntry(encoded)
 	switch entry := parsed.(type) {
@@ -73,20 +84,22 @@ func (s *Signer) deriveRSATBS(target rsaissuer.Target, encoded []byte) ([]byte, 
 		}
 		tbs, err := view.Profile().EncodeCertificateTBS(target.Index, entry)
 		if err == nil && sha256.Sum256(tbs) != entry.TBSHash {
-			return nil, fmt.Errorf("derived TBS of entry %d does not have the logged hash", target.Index)
+			return nil, nil, fmt.Errorf("derived TBS of entry %d does not have the logged hash", target.Index)
 		}
-		return tbs, err
+		jwt, _ := entry.Request.Operation.(*schema.IssueJWT)
+		return tbs, jwt, err
 	case *schema.BundleEntry:
 		key := view.FindRSAKey(target.Root)
-		if key == nil || key.Issuer.Name == "" || len(entry.ListHashes) == 0 {
+		if key == nil || !key.SignsRevocationLists() || len(entry.ListHashes) == 0 {
 			break
 		}
 		if logged := s.history.findTBS(entry.ListHashes[0]); logged != nil {
-			return pki.DeriveRSARevocationListTBS(logged, &key.Issuer)
+			tbs, err := pki.DeriveRSARevocationListTBS(logged, &key.Issuer)
+			return tbs, nil, err
 		}
-		return nil, errRevocationListReplaced
+		return nil, nil, errRevocationListReplaced
 	}
-	return nil, errors.Join(fmt.Errorf("RSA root %d does not sign entry %d", target.Root, target.Index), err)
+	return nil, nil, errors.Join(fmt.Errorf("RSA root %d does not sign entry %d", target.Root, target.Index), err)
 }
 
 // SignRSA calls done with the signature of target, or an error.

@@ -71,7 +71,7 @@ func (r *RevocationCache) signLatestRSALists() {
 	})
 	for _, key := range view.ListRSAKeys() {
 		root := key.Issuer.Root
-		if latest == nil || key.Issuer.Name == "" || r.rsa.isSigning[root] || r.rsa.signedIndexes[root] == latest.Index || !r.Signer.history.isRecent(latest.Index) || !r.HasQuorum() {
+		if latest == nil || !key.SignsRevocationLists() || r.rsa.isSigning[root] || r.rsa.signedIndexes[root] == latest.Index || !r.Signer.history.isRecent(latest.Index) || !r.HasQuorum() {
 			continue
 		}
 		r.rsa.isSigning[root] = true

@@ -152,7 +152,7 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 			granted = m.grants[author.group]
 			m.applyHostRequest(r, author, s.seal.age)
 		}
-		if r.tag == tagIssue {
+		if r.tag == tagIssue || r.tag == tagIssueJWT {
 			err = errors.Join(err, granted.checkIssue(r, m.domain))
 		}
 		m.applyRequest(r, s.seal.age, quorum)

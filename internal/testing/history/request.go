@@ -39,6 +39,8 @@ const (
 	tagAddRSARoot           = 80
 	tagCertifyRSARoot       = 81
 	tagRetireRSARoot        = 83
+	tagEnableJWTKey         = 85
+	tagIssueJWT             = 86
 )
 
 type instanceName struct{ service, instance string }
@@ -245,6 +247,12 @@ func (d *decoder) readOperation(r *request) {
 		d.readFixed(2)
 	case 58: // ReportLostRetirement
 		d.readFixed(33)
+	case tagEnableJWTKey:
+		r.rsa.id, r.rsa.name, _ = d.readInt64(), d.readString(128), d.readFixed(8+8)
+	case tagIssueJWT:
+		r.name, r.usesRSA = d.readInstanceName(), true
+		readList(d, 8, func(d *decoder) string { return d.readString(255) })
+		r.rsa.id, _, _ = d.readInt64(), d.readBytes(512), d.readBytes(4112)
 	case tagAddRSARoot, tagCertifyRSARoot, tagRetireRSARoot, 82, 84: // ActivateRSARoot, AcknowledgeRSAShare
 		d.readRSAOperation(r)
 	case 53: // RecordLoss

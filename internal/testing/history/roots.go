@@ -11,6 +11,7 @@ type loggedRoot struct {
 	key       publicKey
 	rsa       rsaIssuer
 	permitted []string
+	signsJWTs bool
 }
 
 // A rootID has one field that is set, or none for the first root.
@@ -53,13 +54,13 @@ func (m rootModel) applyRequest(r *request) error {
 		clear(m)
 	case tagAddRSARoot:
 		m[rootID{rsa: r.index}] = loggedRoot{rsa: rsaIssuer{id: r.index, modulus: r.rsa.modulus}}
-	case tagCertifyRSARoot:
+	case tagCertifyRSARoot, tagEnableJWTKey:
 		added := m[id].rsa
 		if added.id == 0 || added.name != "" {
 			return fmt.Errorf("entry %d certifies RSA root %d, which is not logged, is retired or has a certificate", r.index, r.rsa.id)
 		}
 		added.name, added.keyID = r.rsa.name, r.rsa.keyID
-		m[id] = loggedRoot{rsa: added, permitted: r.permitted}
+		m[id] = loggedRoot{rsa: added, permitted: r.permitted, signsJWTs: r.tag == tagEnableJWTKey}
 	case tagRetireRSARoot:
 		delete(m, id)
 	}
@@ -79,7 +80,7 @@ func (m rootModel) checkIssuer(e entry) error {
 	if e.request == nil {
 		return nil
 	}
-	if e.request.usesRSA != (e.rsa.id != 0) {
+	if e.request.usesRSA != (e.rsa.id != 0) || root.signsJWTs != (e.request.tag == tagIssueJWT) {
 		return fmt.Errorf("entry %d has another kind of root than its request asks for", e.index)
 	}
 	if name, isUncovered := findUncoveredName(e.request.extraNames, root.permitted); isUncovered {

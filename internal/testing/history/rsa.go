@@ -76,7 +76,9 @@ func findUncoveredName(names, subtrees []string) (name string, found bool) {
 // checkIssue returns an error unless g allows the issuer and the extra names of r.
 func (g grant) checkIssue(r *request, domain string) error {
 	issuer, issuers, subtrees := "frost", g.issuers, g.dnsSuffixes
-	if r.usesRSA {
+	if r.tag == tagIssueJWT {
+		issuer = "jwt"
+	} else if r.usesRSA {
 		issuer = "rsa"
 	}
 	if len(issuers) == 0 {
