@@ -76,6 +76,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [CRLs are kept, sent and held as encoded entries](revocation-changes.md)
 - [Replacing the root instead of listing a long loss](root-replacement.md)
 - [The RSA issuer](rsa-issuer.md)
+- [JWT-SVIDs](jwt-svids.md)
 
 ## Requests and state
 

@@ -134,7 +134,7 @@ func TestJWTSVIDsWithGoSPIFFEAndGoOIDC(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the auditor shows the JWT", func() error {
 		return harness.Run(t, cluster.Executable, "audit", "--once", "--dir", t.TempDir(), "--genesis-hash", cluster.Genesis.Hash().String(), "--log", cluster.LogURL(2),
-			"--watch", "wiki").Match(0, "IssueJWT", "reports")
+			"--watch", "wiki").Match(exitAlert, "IssueJWT", "reports")
 	})
 
 	secondKey := f.addKey()

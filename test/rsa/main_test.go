@@ -18,7 +18,7 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-const exitInvalidInput, exitRejected = 2, 3
+const exitInvalidInput, exitRejected, exitAlert = 2, 3, 7
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
