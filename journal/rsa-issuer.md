@@ -39,6 +39,9 @@ It was compared line by line with three independent implementations:
 | Verification | v^z·v_i^−c and x̃^z·x_i^−2c | A. A value without an inverse is refused here |
 | Combination | w = ∏ x_i^(2λ), y = w^a·x^b for 4Δ²·a + e·b = 1 | A |
 
+A third reading searched stored public pages and repositories for the paper's text, and found none either. It checked each line of `thresholdrsa` against the table above and
+its own recollection of the paper, and derived the equations again: the exact division in λ, w^e = x^(4Δ²), gcd(4Δ², e) = 1 for up to 16 holders, and the lengths of r and z. It found no fault.
+
 No difference in the arithmetic was found. Three things differ by design: the hash to x is the padding of PKCS #1 v1.5, proofs are sent only on demand, and five must sign although only two may be faulty.
 
 The last matters for the proof of security. As recalled, the paper proves Protocol 1 for k = t+1, and needs Protocol 2 to show that a forger must obtain k−t shares of correct members. With t = 4 the former says that
@@ -52,7 +55,13 @@ nothing is signed for which *no* correct member has released a share. Septet nee
 | Try the other subsets | 21 for seven members, but 4,368 for sixteen |
 | **Combine first, and challenge the five after a failure** | one more round trip, once per liar in 10 minutes |
 
-A member's shares are ignored until it proves the one in doubt. Omitting proofs only removes messages from the adversary's view.
+A member's shares are ignored until it proves the one in doubt. The third reading checked that this is sound:
+
+- **Unforgeability** does not use the proofs, and only a verified signature is returned. A challenge names any message, but is answered only if it has the right share. That is an oracle for equality, and whoever
+  can make it say yes for an unsigned message, with the four shares that the proof of security grants, already has a forgery.
+- **Two liars cannot stop signing.** Five right shares always combine, also if a liar multiplies its own by a square root of 1, since every exponent is even. So each failure has a wrong share, which cannot be proven,
+  and its sender is ignored for 10 minutes. A correct member proves its share from the challenge alone, and the challenge is repeated. Two failures therefore leave five correct members.
+- **One exception.** A member that is still on a branch that a recovery has dropped sends a share for another entry at that index, and is then ignored for 10 minutes like a liar, even once it has caught up.
 
 Wrong guess: that a challenge could name the log entry. A CRL leaves the history within seconds, so an honest member would have stayed in doubt. It names the
 digest and the share instead, and a member proves only a share that equals its own. That signs nothing for a peer that lacks the share.
@@ -77,10 +86,19 @@ The encrypted shares stay in the log, so a member's signing key of that day is a
 
 A dealer or a parent CA is outside the five promises. Putting the root in every bundle would have extended that to the whole fleet, so a workload opts in.
 
+Under a company's CA the bundle has that CA's root, so `rsa retire` does not end trust while a successor is under the same anchor.
+
+| Option | Result |
+|---|---|
+| The RSA root's own certificate as the anchor | Retirement would be final, but OpenSSL needs `-partial_chain` for that, which libpq and nginx do not set. |
+| The dealer's self-signed certificate as the anchor, and the CA's chain only for outside stores | Would work if the CA keeps the subject and the key identifier, and would take the CA out of the workloads' trust. Not built: it needs a second certificate in the bundle, and a test with each TLS library, which must prefer its store to the presented chain. |
+| **State it in the trust model** | Chosen. A retired root's CRL leaves `crl.pem`, so a peer that checks CRLs rejects it at once. |
+
 ## Further names
 
 An operator sets networks freely. If any host could certify an address in its networks, an operator could get a certificate for any database's address. So that, and each DNS suffix, takes the admins.
 `RotateRoot` first had a list of names. Deriving the constraints from the grants needs no flag, and cannot disagree with them.
+The grant covers a whole host, so the agent gives a workload only the names that its configuration lists: `extra_names` of the `[[service]]` for ACME, and of the `[[claim]]` for `septet run`.
 
 ## Capacity
 
@@ -101,3 +119,9 @@ The target of 250 a second at a p99 of 150 ms was met in two runs and missed by 
 GOMAXPROCS=4 septet-fleet sites --json --setup-time 4s --rsa-issuer --fault bad-shares --fault-after -1s -- \
     --hosts 1000 --lookups-per-second 50000 --issuer rsa --rate 800 --instances 4000
 ```
+
+## Open
+
+- Nobody has compared the code with the text of the paper.
+- Pods get no extra names. The controller's grant covers every namespace, so they need a rule for which namespace may have which name, that its users cannot edit.
+- The self-signed anchor under a company's CA, as above.

@@ -68,7 +68,7 @@ func (a *agent) serveACME(ctx context.Context) error {
 		return nil
 	}
 	handler := acme.NewServer(ctx, acme.Config{
-		Genesis: a.client.Chain().Genesis(), Issue: a.issueForACME, ListAliases: a.listAliases, Logger: a.logger,
+		Genesis: a.client.Chain().Genesis(), Issue: a.issueForACME, ListNames: a.listOrderableNames, Logger: a.logger,
 		OpenAccountDirectory: func() (disk.FS, error) { return disk.MakeDirectory(filepath.Join(a.host.StateDirectory, "acme")) },
 	})
 	a.acmeBindings.server.Store(handler)
@@ -124,11 +124,11 @@ func (a *agent) applyBindingKeys() {
 	}
 }
 
-func (a *agent) listAliases(name schema.InstanceName) []string {
+func (a *agent) listOrderableNames(name schema.InstanceName) (aliases, extraNames []string) {
 	if i := a.instances.getInstance(name); i != nil {
-		return i.service.Aliases
+		return i.service.Aliases, i.service.ExtraNames
 	}
-	return nil
+	return nil, nil
 }
 
 // issueForACME uses the issuer of the instance's settings.

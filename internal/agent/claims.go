@@ -57,7 +57,8 @@ func checkClaimRules(rules []config.ClaimRule) error {
 
 // A claim is one caller's hold on an instance.
 type claim struct {
-	caller unixsocket.Caller
+	caller     unixsocket.Caller
+	extraNames []string
 	// ctx ends with the connection, or when the rules no longer allow the claim.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -91,7 +92,7 @@ func (s *claimSet) setRules(rules []config.ClaimRule, logger *slog.Logger) {
 	defer s.mutex.Unlock()
 	s.rules = resolved
 	for name, held := range s.claims {
-		if _, err := s.findLimit(held.caller, name.Service); err != nil {
+		if _, err := s.findLimit(held.caller, name.Service, held.extraNames); err != nil {
 			held.cancel(err)
 		}
 	}
@@ -104,13 +105,16 @@ func (s *claimSet) hasRule(caller unixsocket.Caller) bool {
 }
 
 // findLimit returns the highest MaxInstances of the rules that allow the claim. The caller holds the mutex.
-func (s *claimSet) findLimit(caller unixsocket.Caller, service string) (limit int, err error) {
+func (s *claimSet) findLimit(caller unixsocket.Caller, service string, extraNames []string) (limit int, err error) {
 	for _, rule := range s.rules {
-		if rule.selectsCaller(caller) && schema.MatchesService(rule.Services, service) {
+		lacksName := slices.ContainsFunc(extraNames, func(name string) bool { return !slices.Contains(rule.ExtraNames, name) })
+		if rule.selectsCaller(caller) && schema.MatchesService(rule.Services, service) && !lacksName {
 			limit = max(limit, int(rule.MaxInstances))
 		}
 	}
-	if limit == 0 {
+	if limit == 0 && len(extraNames) > 0 {
+		return 0, refuseClaim(http.StatusForbidden, "no [[claim]] in the agent's configuration allows service %s with the extra names %q for %s", service, extraNames, caller)
+	} else if limit == 0 {
 		return 0, refuseClaim(http.StatusForbidden, "no [[claim]] in the agent's configuration allows service %s for %s", service, caller)
 	}
 	return limit, nil
@@ -121,14 +125,14 @@ func refuseClaim(status int, format string, arguments ...any) error {
 }
 
 // add returns a claim that lasts until ctx is done, once the user's rate allows it. The caller must then call remove.
-func (s *claimSet) add(ctx context.Context, caller unixsocket.Caller, name schema.InstanceName) (*claim, error) {
+func (s *claimSet) add(ctx context.Context, caller unixsocket.Caller, name schema.InstanceName, extraNames []string) (*claim, error) {
 	if predecessor := s.find(name); predecessor != nil {
 		select {
 		case <-predecessor.ended:
 		case <-time.After(predecessorTimeout):
 		}
 	}
-	added, limiter, err := s.insert(ctx, caller, name)
+	added, limiter, err := s.insert(ctx, caller, name, extraNames)
 	if err != nil {
 		return nil, err
 	}
@@ -139,10 +143,10 @@ func (s *claimSet) add(ctx context.Context, caller unixsocket.Caller, name schem
 	return added, nil
 }
 
-func (s *claimSet) insert(ctx context.Context, caller unixsocket.Caller, name schema.InstanceName) (*claim, *rate.Limiter, error) {
+func (s *claimSet) insert(ctx context.Context, caller unixsocket.Caller, name schema.InstanceName, extraNames []string) (*claim, *rate.Limiter, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	limit, err := s.findLimit(caller, name.Service)
+	limit, err := s.findLimit(caller, name.Service, extraNames)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,7 +163,7 @@ func (s *claimSet) insert(ctx context.Context, caller unixsocket.Caller, name sc
 	case user.claimCount >= limit:
 		return nil, nil, refuseClaim(http.StatusTooManyRequests, "user ID %d holds %d instances, and claim.max_instances is %d", caller.UserID, user.claimCount, limit)
 	}
-	added := &claim{caller: caller, ended: make(chan struct{})}
+	added := &claim{caller: caller, extraNames: extraNames, ended: make(chan struct{})}
 	added.ctx, added.cancel = context.WithCancelCause(ctx)
 	s.claims[name] = added
 	user.claimCount++

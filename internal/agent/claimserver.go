@@ -114,7 +114,7 @@ func (s *claimServer) handleClaim(response http.ResponseWriter, request *http.Re
 	}
 	controller := http.NewResponseController(response)
 	_ = controller.SetReadDeadline(time.Time{}) // It fails only if the caller has disconnected.
-	held, err := s.claims.add(request.Context(), getCaller(request), service.InstanceName())
+	held, err := s.claims.add(request.Context(), getCaller(request), service.InstanceName(), service.ExtraNames)
 	if err == nil {
 		// A caller that does not read must not keep an instance that it has lost.
 		stop := context.AfterFunc(held.ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(time.Second)) })

@@ -79,6 +79,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&settings.Request.Address, "address", "", "register this `IP:PORT` while the command runs")
 	flags.StringVar(&settings.Request.KeyType, "key-type", config.KeyTypes[0], "`type` of key: "+strings.Join(config.KeyTypes, ", "))
 	addIssuerFlags(command, (*string)(&settings.Request.Issuer), &settings.Request.TrustRSA)
+	flags.StringSliceVar(&settings.Request.ExtraNames, "extra-name", nil, "IP address, or DNS `name` outside the cluster's domain, that a [[claim]] allows (repeatable)")
 	flags.BoolVar(&settings.Request.OmitCRL, "omit-crl", false, "leave the CRL out of the Workload API's responses")
 	flags.StringVar(&settings.AgentSocket, "socket", "", "`path` of the agent's socket (default: agent.api_socket of the host configuration)")
 	addDurationFlag(command, &lifetime, "lifetime", 0, "lifetime to request, if shorter than the cluster's and the grant's")

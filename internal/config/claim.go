@@ -16,6 +16,8 @@ type ClaimRule struct {
 	Group string `toml:"group,omitempty"`
 	// Services holds names and patterns.
 	Services []string `toml:"services"`
+	// ExtraNames holds those that a claim may request. The grant alone would let each user have any name of the host.
+	ExtraNames []string `toml:"extra_names,omitempty"`
 	// MaxInstances bounds the claims of one user ID at a time.
 	MaxInstances uint16 `toml:"max_instances,omitempty"`
 }
@@ -36,6 +38,8 @@ func (h *Host) checkClaimRules(file *document) {
 		var err error
 		rule.Services, err = NormalizeServicePatterns(rule.Services)
 		file.recordError(key+".services", err)
+		rule.ExtraNames, err = NormalizeExtraNames(rule.ExtraNames)
+		file.recordError(key+".extra_names", err)
 		rule.MaxInstances = cmp.Or(rule.MaxInstances, defaultMaxClaims)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,7 +66,12 @@ workload.user = '%[2]d'
 name = 'wiki'
 instance = 'w1'
 issuer = 'rsa'
+extra_names = ['127.0.0.2', 'wiki.example.test']
 acme.key_file = '%[1]s/acme.key'
+[[claim]]
+user = '%[2]d'
+services = ['job']
+extra_names = ['127.0.0.3', 'job.example.test']
 `, home, os.Geteuid()))
 	cluster.StartReadyAgent()
 
@@ -88,12 +94,18 @@ acme.key_file = '%[1]s/acme.key'
 		_, _, bundlesErr := x509svid.Verify(fetched.DefaultSVID().Certificates, bundles)
 		harness.Check(t, errors.Join(contextErr, bundlesErr))
 	})
-	t.Run("ACME", func(t *testing.T) { requireChain(t, dealing, orderCertificate(t, acmeAddress, acmeKey)) })
+	t.Run("ACME", func(t *testing.T) {
+		chain := orderCertificate(t, acmeAddress, acmeKey)
+		requireChain(t, dealing, chain)
+		harness.Check(t, chain[0].VerifyHostname("127.0.0.2"))
+	})
 	t.Run("Run", func(t *testing.T) {
 		directory := t.TempDir()
-		cluster.ForTest(t).RunSeptet("run", "job", "--issuer", "rsa", "--", "sh", "-c", `cp "$SEPTET_CREDENTIALS"/*.pem "$0"`, directory).Expect(0)
+		cluster.ForTest(t).RunSeptet("run", "job", "--issuer", "rsa", "--extra-name", "Job.Example.Test", "--", "sh", "-c", `cp "$SEPTET_CREDENTIALS"/*.pem "$0"`, directory).Expect(0)
 		requireChain(t, dealing, loadCertificates(directory+"/cert.pem"))
 		harness.Check(t, verifyWithOpenSSL(t, directory, directory))
+		harness.Check(t, loadCertificates(directory + "/cert.pem")[0].VerifyHostname("job.example.test"))
+		cluster.ForTest(t).RunSeptet("run", "job", "--issuer", "rsa", "--extra-name", "wiki.example.test", "--", "true").Expect(exitRejected, "with the extra names")
 		trusting := t.TempDir()
 		cluster.ForTest(t).RunSeptet("run", "job", "--trust-rsa", "--", "sh", "-c", `cp "$SEPTET_CREDENTIALS"/*.pem "$0"`, trusting).Expect(0)
 		harness.Check(t, verifyWithOpenSSL(t, trusting, directory))
@@ -108,9 +120,9 @@ func orderCertificate(t *testing.T, address, encodedKey string) []*x509.Certific
 	binding := &acme.ExternalAccountBinding{KID: "w1.wiki", Key: testutil.Must(base64.RawURLEncoding.DecodeString(encodedKey))}
 	_, err := account.Register(ctx, &acme.Account{ExternalAccountBinding: binding}, acme.AcceptTOS)
 	harness.Check(t, err)
-	order, err := account.AuthorizeOrder(ctx, acme.DomainIDs(dnsName))
+	order, err := account.AuthorizeOrder(ctx, append(acme.DomainIDs(dnsName), acme.IPIDs("127.0.0.2")...))
 	harness.Check(t, err)
-	csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{dnsName}}, key))
+	csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{dnsName}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 2)}}, key))
 	chain, _, err := account.CreateOrderCert(ctx, order.FinalizeURL, csr, true)
 	harness.Check(t, err)
 	return testutil.Must(x509.ParseCertificates(slices.Concat(chain...)))

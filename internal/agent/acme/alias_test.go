@@ -6,6 +6,8 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"fmt"
+	"net"
+	"slices"
 	"testing"
 
 	acmeclient "golang.org/x/crypto/acme"
@@ -35,6 +37,36 @@ func TestAliasIsTheSubjectIfTheClientRenewsUnderIt(t *testing.T) {
 		if actual := fmt.Sprint(leaf.Subject.CommonName, leaf.DNSNames); actual != test.expected {
 			t.Errorf("order of %q gives the subject and aliases %s, expected %s", test.dnsNames, actual, test.expected)
 		}
+	}
+}
+
+func TestOrderMayHaveTheExtraNamesOfItsInstance(t *testing.T) {
+	f := newFixture(t)
+	c, own := f.newRegisteredClient(wiki), acmeclient.DomainIDs(wikiDNSName)
+	for _, identifiers := range [][]acmeclient.AuthzID{
+		append(acmeclient.DomainIDs("billing.example.com"), own...), append(acmeclient.IPIDs("10.0.0.1"), own...), acmeclient.DomainIDs("wiki.example.com"),
+	} {
+		_, err := c.AuthorizeOrder(t.Context(), identifiers)
+		f.expectProblem("rejectedIdentifier", err)
+	}
+	created := testutil.Must(c.AuthorizeOrder(t.Context(), slices.Concat(own, acmeclient.DomainIDs("wiki.example.com"), acmeclient.IPIDs("2001:db8::1"))))
+	for _, url := range created.AuthzURLs {
+		if actual := testutil.Must(c.GetAuthorization(t.Context(), url)).Identifier; (actual.Type == "ip") != (actual.Value == "2001:db8::1") {
+			t.Errorf("the identifier %q has the type %q", actual.Value, actual.Type)
+		}
+	}
+	finalizeOrder := func(commonName, address string) ([][]byte, error) {
+		template := &x509.CertificateRequest{Subject: pkix.Name{CommonName: commonName}, DNSNames: []string{wikiDNSName, "wiki.example.com"}, IPAddresses: []net.IP{net.ParseIP(address)}}
+		chain, _, err := c.CreateOrderCert(t.Context(), created.FinalizeURL, testutil.Must(x509.CreateCertificateRequest(rand.Reader, template, generateKey())), false)
+		return chain, err
+	}
+	for commonName, address := range map[string]string{"": "2001:db8::2", "wiki.example.com": "2001:db8::1"} {
+		_, err := finalizeOrder(commonName, address)
+		f.expectProblem("badCSR", err)
+	}
+	leaf := testutil.Must(x509.ParseCertificate(testutil.Must(finalizeOrder(wikiDNSName, "2001:db8::1"))[0]))
+	if expected := []string{"wiki.example.com", "2001:db8::1"}; !slices.Equal(leaf.DNSNames, expected) {
+		t.Errorf("the request has the extra names %q, expected %q", leaf.DNSNames, expected)
 	}
 }
 

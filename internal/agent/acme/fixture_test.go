@@ -61,7 +61,9 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, config: fixtureConfig{Config: Config{
 		Genesis: &schema.Genesis{Domain: "example.test", Parameters: schema.DefaultParameters(time.Hour)},
 		Issue:   issueTestCertificate, Logger: slog.New(slog.DiscardHandler),
-		ListAliases: func(name schema.InstanceName) []string { return []string{"about-" + name.Service, name.Service} },
+		ListNames: func(name schema.InstanceName) (_, _ []string) {
+			return []string{"about-" + name.Service, name.Service}, []string{name.Service + ".example.com", "2001:db8::1"}
+		},
 	}, AccountDirectory: disk.Directory(t.TempDir()),
 		BindingKeys: map[schema.InstanceName][]byte{wiki: bytes.Repeat([]byte{1}, 32), billing: bytes.Repeat([]byte{2}, 32)},
 	}}
@@ -82,7 +84,7 @@ func newFixture(t testing.TB) *fixture {
 
 func issueTestCertificate(_ context.Context, request blocking.IssueRequest) (*client.Certificate, error) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	template.Subject.CommonName, template.DNSNames = request.Name.String(), request.Options.Aliases
+	template.Subject.CommonName, template.DNSNames = request.Name.String(), append(request.Options.Aliases, request.ExtraNames...)
 	if request.Options.IsAliasSubject {
 		template.Subject.CommonName = request.Options.Aliases[0]
 	}

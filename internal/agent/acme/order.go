@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -32,10 +33,13 @@ const (
 // An order is kept only in memory. After a restart of the agent, the client creates another.
 type order struct {
 	id, accountID string
-	dnsNames      []string
+	// dnsNames holds the value of each identifier, which may be an IP address.
+	dnsNames []string
 	// aliases holds the first label of each of dnsNames that is an alias.
 	aliases []string
-	expiry  time.Time
+	// extraNames holds each of dnsNames that is an extra name of the instance.
+	extraNames []string
+	expiry     time.Time
 
 	status string
 	// deactivatedNames holds those whose authorization the client has deactivated.
@@ -49,6 +53,14 @@ type identifier struct {
 	Value string `json:"value"`
 }
 
+// makeIdentifier gives an IP address the type of RFC 8738.
+func makeIdentifier(name string) identifier {
+	if _, err := netip.ParseAddr(name); err == nil {
+		return identifier{"ip", name}
+	}
+	return identifier{"dns", name}
+}
+
 func (r *request) formatOrderURL(o *order) string { return r.baseURL + "/order/" + o.id }
 
 func (r *request) describeOrder(o *order) *response {
@@ -56,7 +68,7 @@ func (r *request) describeOrder(o *order) *response {
 	var identifiers []identifier
 	var authorizations []string
 	for _, name := range o.dnsNames {
-		identifiers, authorizations = append(identifiers, identifier{"dns", name}), append(authorizations, url+"/authorization/"+name)
+		identifiers, authorizations = append(identifiers, makeIdentifier(name)), append(authorizations, url+"/authorization/"+name)
 	}
 	body := object{"status": o.status, "expires": o.expiry, "identifiers": identifiers, "authorizations": authorizations, "finalize": url + "/finalize"}
 	if o.certificateChain != nil {
@@ -89,14 +101,15 @@ func (s *Server) createOrder(r *request) (*response, error) {
 		return nil, newMalformedProblem(`expected "identifiers" and neither "notBefore" nor "notAfter", which the cluster sets`)
 	}
 	b := r.binding
-	aliases, allowedNames := s.config.ListAliases(b.name), slices.Clone(b.dnsNames)
+	aliases, extraNames := s.config.ListNames(b.name)
+	allowedNames := slices.Concat(b.dnsNames, extraNames)
 	for _, alias := range aliases {
 		allowedNames = append(allowedNames, s.getAliasName(alias))
 	}
 	var names []string
 	for _, requested := range payload.Identifiers {
-		if requested.Type != "dns" {
-			return nil, newProblem(http.StatusBadRequest, "unsupportedIdentifier", "identifier type is %q, expected dns", requested.Type)
+		if expected := makeIdentifier(requested.Value).Type; requested.Type != expected {
+			return nil, newProblem(http.StatusBadRequest, "unsupportedIdentifier", "identifier type is %q, expected %s", requested.Type, expected)
 		}
 		if !slices.Contains(allowedNames, strings.ToLower(requested.Value)) {
 			return nil, newProblem(http.StatusBadRequest, "rejectedIdentifier", "identifier is %q, expected one of %q for an account of %s", requested.Value, allowedNames, b.name)
@@ -130,6 +143,7 @@ func (s *Server) createOrder(r *request) (*response, error) {
 		id: generateID(), accountID: r.account.ID, dnsNames: names, aliases: aliases, expiry: time.Now().Add(orderLifetime).UTC().Truncate(time.Second),
 		status: statusReady, deactivatedNames: map[string]bool{},
 	}
+	created.extraNames = slices.DeleteFunc(slices.Clone(extraNames), func(name string) bool { return !slices.Contains(names, name) })
 	b.orders = append(b.orders, created)
 	result := r.describeOrder(created)
 	result.isCreated = true
@@ -185,7 +199,7 @@ func updateAuthorization(r *request, o *order) (*response, error) {
 	if o.deactivatedNames[name] {
 		status = statusDeactivated
 	}
-	return &response{body: object{"status": status, "expires": o.expiry, "identifier": identifier{"dns", name}, "challenges": []object{}}}, nil
+	return &response{body: object{"status": status, "expires": o.expiry, "identifier": makeIdentifier(name), "challenges": []object{}}}, nil
 }
 
 func (s *Server) finalizeOrder(r *request, o *order) (*response, error) {
@@ -238,15 +252,18 @@ func verifyCSR(encoded string, dnsNames []string, accountPublicKeyInfo []byte) (
 	if err != nil {
 		return nil, err
 	}
-	requested := csr.DNSNames
+	requested := slices.Clone(csr.DNSNames)
+	for _, address := range csr.IPAddresses {
+		requested = append(requested, address.String())
+	}
 	if csr.Subject.CommonName != "" {
 		requested = append(requested, csr.Subject.CommonName)
 	}
 	switch requested = normalizeNames(requested); {
 	case bytes.Equal(publicKeyInfo, accountPublicKeyInfo):
 		return nil, errors.New("the CSR has the account's key")
-	case !slices.Equal(requested, dnsNames) || len(csr.IPAddresses)+len(csr.EmailAddresses)+len(csr.URIs) > 0:
-		return nil, fmt.Errorf("the CSR has DNS names %q, expected %q and no name of another type", requested, dnsNames)
+	case !slices.Equal(requested, dnsNames) || len(csr.EmailAddresses)+len(csr.URIs) > 0:
+		return nil, fmt.Errorf("the CSR has the names %q, expected %q and no name of another type", requested, dnsNames)
 	}
 	return csr, pkcs10.CheckContents(csr, dnsNames, "")
 }
@@ -254,7 +271,9 @@ func verifyCSR(encoded string, dnsNames []string, accountPublicKeyInfo []byte) (
 // checkCommonName refuses a name that cannot be the certificate's subject. lego stores a certificate under
 // the CSR's common name and its successor under the certificate's, so the first file would expire.
 func checkCommonName(b *binding, o *order, commonName string) error {
-	subjects := slices.DeleteFunc(slices.Clone(o.dnsNames), func(name string) bool { return name != b.renewalName && slices.Contains(b.dnsNames, name) })
+	subjects := slices.DeleteFunc(slices.Clone(o.dnsNames), func(name string) bool {
+		return name != b.renewalName && slices.Contains(b.dnsNames, name) || slices.Contains(o.extraNames, name)
+	})
 	if commonName != "" && !slices.Contains(subjects, strings.ToLower(commonName)) {
 		return fmt.Errorf("the CSR has the common name %q, expected one of %q, under which the certificate is renewed; list that name first", commonName, subjects)
 	}
@@ -278,7 +297,7 @@ func (s *Server) chooseAliases(b *binding, o *order, commonName string) schema.E
 func (s *Server) completeOrder(b *binding, o *order, csr *x509.CertificateRequest) {
 	ctx, cancel := context.WithTimeout(s.lifetime, issueTimeout)
 	defer cancel()
-	certificate, err := s.config.Issue(ctx, blocking.IssueRequest{Name: b.name, PublicKey: csr.PublicKey, Options: s.chooseAliases(b, o, csr.Subject.CommonName)})
+	certificate, err := s.config.Issue(ctx, blocking.IssueRequest{Name: b.name, PublicKey: csr.PublicKey, Options: s.chooseAliases(b, o, csr.Subject.CommonName), ExtraNames: o.extraNames})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {

@@ -32,8 +32,8 @@ type Config struct {
 	Genesis *schema.Genesis
 	// OpenAccountDirectory returns the directory that holds one file of accounts per instance.
 	OpenAccountDirectory func() (disk.FS, error)
-	// ListAliases returns the aliases that an instance may order.
-	ListAliases func(schema.InstanceName) []string
+	// ListNames returns what an instance may order besides its own DNS names.
+	ListNames func(schema.InstanceName) (aliases, extraNames []string)
 	// Issue returns a verified certificate for a key whose possession has been proven.
 	Issue  func(context.Context, blocking.IssueRequest) (*renewal.Certificate, error)
 	Logger *slog.Logger

@@ -40,9 +40,10 @@ type Request struct {
 	Address         string `json:"address,omitempty"`
 	KeyType         string `json:"key_type,omitempty"`
 	LifetimeSeconds uint32 `json:"lifetime_seconds,omitempty"`
-	// Issuer and TrustRSA are those of config.Service. There are no extra names, since no [[claim]] would limit them.
-	Issuer   schema.IssuerKind `json:"issuer,omitempty"`
-	TrustRSA bool              `json:"trust_rsa,omitempty"`
+	// Issuer, TrustRSA and ExtraNames are those of config.Service.
+	Issuer     schema.IssuerKind `json:"issuer,omitempty"`
+	TrustRSA   bool              `json:"trust_rsa,omitempty"`
+	ExtraNames []string          `json:"extra_names,omitempty"`
 	// OmitCRL is that of config.Workload.
 	OmitCRL bool `json:"omit_crl,omitempty"`
 }
@@ -55,16 +56,17 @@ type Update struct {
 
 // Normalize gives r its canonical spelling, and returns its settings unless they are invalid.
 func (r *Request) Normalize() (config.Service, error) {
-	var addressErr, keyTypeErr, issuerErr error
+	var addressErr, keyTypeErr, issuerErr, namesErr error
 	r.Service, r.Instance = config.NormalizeName(r.Service), config.NormalizeName(r.Instance)
 	if r.Address != "" {
 		r.Address, addressErr = config.NormalizeServiceAddress(r.Address)
 	}
 	r.KeyType, keyTypeErr = config.NormalizeKeyType(r.KeyType)
 	r.Issuer, issuerErr = config.NormalizeIssuer(string(r.Issuer))
-	service := config.Service{Name: r.Service, Instance: r.Instance, Address: r.Address, KeyType: r.KeyType, Issuer: r.Issuer, TrustRSA: r.TrustRSA}
+	r.ExtraNames, namesErr = config.NormalizeExtraNames(r.ExtraNames)
+	service := config.Service{Name: r.Service, Instance: r.Instance, Address: r.Address, KeyType: r.KeyType, Issuer: r.Issuer, TrustRSA: r.TrustRSA, ExtraNames: r.ExtraNames}
 	service.Lifetime.Duration = time.Duration(r.LifetimeSeconds) * time.Second
-	return service, errors.Join(service.InstanceName().Validate(), addressErr, keyTypeErr, issuerErr, schema.ValidateLifetime("lifetime", service.Lifetime.Duration))
+	return service, errors.Join(service.InstanceName().Validate(), addressErr, keyTypeErr, issuerErr, namesErr, schema.ValidateLifetime("lifetime", service.Lifetime.Duration))
 }
 
 // A StatusError is the agent's answer to a request that it has not served. Its body is an Update with that error.
