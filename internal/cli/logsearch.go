@@ -44,7 +44,9 @@ func newLogSearchCommand() *cobra.Command {
 				defer command.PrintErrln("older entries match too; raise --limit or set --until")
 			}
 			for index := range result.Records {
-				if request := result.Records[index].ParseRequest(); request != nil {
+				if audiences := result.Records[index].ListAudiences(); audiences != nil {
+					result.Records[index].Change = fmt.Sprintf("issue a JWT with the audiences %q", audiences)
+				} else if request := result.Records[index].ParseRequest(); request != nil {
 					result.Records[index].Change, _ = describeOperation(request.Operation)
 				}
 			}

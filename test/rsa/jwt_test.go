@@ -132,10 +132,12 @@ func TestJWTSVIDsWithGoSPIFFEAndGoOIDC(t *testing.T) {
 	if bytes.Contains(bytes.Join(entries, nil), testutil.Must(base64.RawURLEncoding.DecodeString(shopParts[2]))) {
 		t.Error("the log has the signature")
 	}
+	auditPath := t.TempDir()
 	harness.WaitUntil(t, "the auditor shows the JWT", func() error {
-		return harness.Run(t, cluster.Executable, "audit", "--once", "--dir", t.TempDir(), "--genesis-hash", cluster.Genesis.Hash().String(), "--log", cluster.LogURL(2),
-			"--watch", "wiki").Match(exitAlert, "IssueJWT", "reports")
+		return harness.Run(t, cluster.Executable, "audit", "--once", "--dir", auditPath, "--genesis-hash", cluster.Genesis.Hash().String(), "--log", cluster.LogURL(2),
+			"--watch", "wiki").Match(exitAlert, `got a JWT with the audiences ["reports"] for instance w1 of wiki`)
 	})
+	harness.Run(t, cluster.Executable, "log", "search", "--dir", auditPath, "--operation", "IssueJWT").Expect(0, "shop", "dev-host", "reports")
 
 	secondKey := f.addKey()
 	runSeptet(cluster, "rsa", "activate", secondKey).Expect(0)
@@ -146,7 +148,7 @@ func TestJWTSVIDsWithGoSPIFFEAndGoOIDC(t *testing.T) {
 	cluster.KillReplicas(3, 5)
 	harness.Check(t, errors.Join(f.validateToken(f.waitForCode("reports", codes.OK).Marshal(), "reports")...))
 
-	runSeptet(cluster, "instance", "revoke", "shop/s1").Expect(0)
+	runSeptet(cluster, "instance", "revoke", "shop", "--instance", "s1").Expect(0)
 	f.waitForCode("reports", codes.PermissionDenied)
 }
 

@@ -74,6 +74,8 @@ func TestAccountIsConfinedToItsNamesAndOrders(t *testing.T) {
 		f.expectProblem("rejectedIdentifier", err)
 	}
 	_, err := c.AuthorizeOrder(t.Context(), acmeclient.IPIDs("127.0.0.1"))
+	f.expectProblem("rejectedIdentifier", err)
+	_, err = c.AuthorizeOrder(t.Context(), acmeclient.IPIDs(wikiDNSName))
 	f.expectProblem("unsupportedIdentifier", err)
 
 	created := testutil.Must(f.createOrder(c))

@@ -15,7 +15,7 @@ type Event interface {
 	Name() string
 }
 
-// An Alert is a certificate or a registration for a watched service.
+// An Alert is a certificate, a JWT or a registration for a watched service.
 type Alert struct{ Record }
 
 // A Gap is a range of entries that were pruned. The state after them rests on a quorum's word.
@@ -71,7 +71,9 @@ func (*Summary) Name() string      { return "verified" }
 
 func (a *Alert) String() string {
 	action := "got a certificate"
-	if a.Operation != OperationIssue {
+	if a.Operation == operationIssueJWT {
+		action = fmt.Sprintf("got a JWT with the audiences %q", a.ListAudiences())
+	} else if a.Operation != OperationIssue {
 		action = "registered " + a.Address
 	}
 	return fmt.Sprintf("host %s %s for instance %s of %s at %s, index %d", a.Host, action, a.Instance, a.FormatNames(), a.Time.Format(TimeLayout), a.Index)

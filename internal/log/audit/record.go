@@ -17,6 +17,9 @@ const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
 // OperationIssue is the Operation of a Record for a certificate.
 const OperationIssue = "Issue"
 
+// operationIssueJWT is that for a JWT. The Request of such a Record has only the author, the instance and the audiences.
+const operationIssueJWT = "IssueJWT"
+
 // operationGap is the Operation of a Record for the last of the entries that the auditor has skipped.
 const operationGap = "gap"
 
@@ -39,7 +42,6 @@ type Record struct {
 	Instance  string    `json:"instance,omitempty"`
 	// Host signed the request, or is the one that it enrols or revokes.
 	Host string `json:"host,omitempty"`
-	// Address is that of an endpoint, or the start of the audiences of a JWT.
 	Address string `json:"address,omitempty"`
 	RecordDetails
 	// Change is not stored. A caller may describe the request in it.
@@ -69,6 +71,16 @@ type LeaseDetails struct {
 func (r *Record) ParseRequest() *schema.Request {
 	request, _ := schema.ParseRequest([]byte(r.Request))
 	return request
+}
+
+// ListAudiences returns nil unless the Record is of a JWT.
+func (r *Record) ListAudiences() []string {
+	if request := r.ParseRequest(); request != nil {
+		if operation, isJWT := request.Operation.(*schema.IssueJWT); isJWT {
+			return operation.Audiences
+		}
+	}
+	return nil
 }
 
 // formatSignerKeys returns the key of the token, or of each admin, that has signed request.
@@ -173,8 +185,8 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 		record.Address, record.Aliases, record.AgeSpan = o.Address, joinAliases(o.Options), a.getLongerLifetime(view)
 		record.Expiry = record.Time.Add(record.AgeSpan)
 	case *schema.IssueJWT:
-		audiences := strings.Join(o.Audiences, ",")
-		name, target, record.Address = o.Name, &o.Name, audiences[:min(len(audiences), schema.MaxAddressLength)]
+		name, record.Host = o.Name, view.GetHostName(request.Author)
+		request = &schema.Request{Author: request.Author, Operation: &schema.IssueJWT{Name: o.Name, Audiences: o.Audiences}} // The blinding has kilobytes.
 	case *schema.RevokeCertificate:
 		name = o.Name
 	case *schema.RevokeInstance:

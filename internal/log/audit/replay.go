@@ -118,7 +118,7 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 		if err := a.addRecord(&record); err != nil {
 			return err
 		}
-		if (record.Operation == OperationIssue || record.Address != "") && record.isCoveredBy(a.WatchedServices...) {
+		if (record.Operation == OperationIssue || record.Operation == operationIssueJWT || record.Address != "") && record.isCoveredBy(a.WatchedServices...) {
 			a.pendingAlertCount++
 			a.OnEvent(&Alert{record})
 		}

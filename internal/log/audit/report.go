@@ -61,7 +61,9 @@ func ReportHost(ctx context.Context, directory, host string, since, until time.T
 	records := b.listRecords(Query{Host: host, AllOperations: true})
 	b.Revocations, b.Gaps = selectOperation(records, "RevokeHost", operationRevokeHostAndTokens), b.listRecords(Query{Operation: operationGap})
 	b.addEnrolments(host, selectOperation(records, "Enroll"))
-	records = slices.DeleteFunc(records, func(r Record) bool { return r.Service == "" || !until.IsZero() && !r.Time.Before(until) })
+	records = slices.DeleteFunc(records, func(r Record) bool {
+		return r.Service == "" || r.Operation == operationIssueJWT || !until.IsZero() && !r.Time.Before(until)
+	})
 	revocations := map[string]map[string][]Record{} // by service and instance
 	for _, certificate := range selectOperation(records, OperationIssue) {
 		if certificate.hasExpiredAt(since) {
