@@ -45,6 +45,8 @@ func TestUpdateDoesNotTouchOtherInstances(t *testing.T) {
 	configured.Workload, added.Workload = new(config.Workload), new(config.Workload)
 	a, _, _ := startReadyAgent(t, configured)
 	other := a.instances.getInstance(configured.InstanceName())
+	// The periodic run would otherwise wait for that mutex too, while it holds that of the registry.
+	a.instances.restoreCredentials(t.Context())
 	other.mutex.Lock()
 	defer other.mutex.Unlock()
 	testutil.RequireNoError(t, upsertService(t.Context(), a, otherSource, added))
