@@ -15,8 +15,9 @@ const (
 	MaxAudiences      = 8
 	MaxAudienceLength = 255
 	// MinJWTLifetime and MaxJWTLifetime bound the setting of a key. Nothing revokes a JWT.
-	MinJWTLifetime, MaxJWTLifetime = MinCertificateLifetime, time.Hour
-	maxBlindingProofLength         = 16 + 8*MaxModulusLength
+	MinJWTLifetime         = MinCertificateLifetime
+	MaxJWTLifetime         = time.Hour
+	maxBlindingProofLength = 16 + 8*MaxModulusLength
 )
 
 // IssuerJWT is the element of Grant.Issuers that allows JWT-SVIDs. It signs no certificate.

@@ -13,7 +13,7 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// The values of "use" in a key set: that of a SPIFFE bundle, and that of RFC 7517.
+// UseJWTSVID is the "use" of a key in a SPIFFE bundle, and useSignature that of RFC 7517.
 const UseJWTSVID, useSignature = "jwt-svid", "sig"
 
 // The paths below an issuer URL.

@@ -41,7 +41,7 @@ type Record struct {
 	Service   string    `json:"service,omitempty"`
 	Instance  string    `json:"instance,omitempty"`
 	// Host signed the request, or is the one that it enrols or revokes.
-	Host string `json:"host,omitempty"`
+	Host    string `json:"host,omitempty"`
 	Address string `json:"address,omitempty"`
 	RecordDetails
 	// Change is not stored. A caller may describe the request in it.
