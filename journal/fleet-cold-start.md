@@ -37,4 +37,3 @@ without TLS and system calls. After a start a replica derives 100,000 keys in 7 
 
 - Hosts that start before all their relays listen go to the replicas at once, whatever the load.
 - The detector of state version 3 still scans each changed host, 1% of a replica in a cold restart.
-- A member whose tracker is over 17 s behind the log does not know a host's rotated key, and would vote against it. It takes three such members and two liars.

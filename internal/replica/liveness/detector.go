@@ -199,8 +199,10 @@ func (d *Detector) drawNonce() (nonce schema.Hash, ok bool) {
 
 func (d *Detector) runTick() {
 	now := d.config.Scheduler.Now()
-	if now-d.activeAt > maxInterruption && len(d.tracker.hosts) > 0 {
-		d.tracker.restartObservation(now)
+	if now-d.activeAt > maxInterruption {
+		if d.trackedAt = now; len(d.tracker.hosts) > 0 {
+			d.tracker.restartObservation(now)
+		}
 	}
 	d.updateIsolation(now)
 	if !d.config.IsInQuorum() {

@@ -249,6 +249,18 @@ func TestHeartbeatsFollowTheRotationOfTheHostKey(t *testing.T) {
 	f.requireHeard(t, "the next key", true)
 }
 
+// The scan that has a host's next key waits behind other bulk jobs, and no row verifies meanwhile.
+func TestMemberWhoseTrackerIsBehindSuspectsNoProcess(t *testing.T) {
+	f := newFixture()
+	f.isUpdating = true
+	for range time.Minute / tickInterval {
+		f.clock.RunFor(tickInterval)
+		if f.updateTracker(); len(f.tracker.listSilent(f.clock.Now())) > 0 {
+			t.Fatalf("the process is suspected at %v, during a scan since 0s", f.clock.Now())
+		}
+	}
+}
+
 func BenchmarkRecordRow(b *testing.B) {
 	f := newFixture()
 	f.sendHeartbeat()

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
@@ -13,6 +14,9 @@ import (
 // without its key, so maxConcurrentJobs derive those of new hosts. After a rotation the previous keys serve, and one job does.
 const maxKeysPerJob, maxConcurrentJobs = 128, 8
 
+// A tracker that is maxTrackerLag behind the state may lack a host's rotated key for too long, so that counts as an outage.
+const maxTrackerLag = heartbeat.Timeout / 2
+
 // updating is the part of a Detector that keeps its tracker in step with the state and with the member's key.
 type updating struct {
 	// The tracker has the incarnations of scanned once it has applied changes.
@@ -20,13 +24,21 @@ type updating struct {
 	changes []state.IncarnationChange
 	// trackedSize is the log size of the last view whose changes are all applied, or 0.
 	trackedSize int64
+	// scannedAt is the last time at which scanned was the committed view, and trackedAt that of the view of trackedSize, or the end of an outage.
+	scannedAt, trackedAt time.Duration
 	// isUpdating is set during a scan or the derivation for changes, and isRekeying during that for outdated hosts.
 	isUpdating, isRekeying bool
 }
 
 // updateTracker starts a scan of the committed state, once the last one is applied.
 func (d *Detector) updateTracker() {
-	previous, view := d.scanned, d.config.GetView()
+	previous, view, now := d.scanned, d.config.GetView(), d.config.Scheduler.Now()
+	if view == previous {
+		d.scannedAt = now
+	}
+	if now-d.trackedAt > maxTrackerLag && len(d.tracker.hosts) > 0 {
+		d.tracker.restartObservation(now)
+	}
 	d.deriveOutdatedKeys()
 	switch {
 	case d.isUpdating:
@@ -39,7 +51,7 @@ func (d *Detector) updateTracker() {
 			if previous == nil && len(changes) > 0 {
 				d.tracker.restartObservation(d.config.Scheduler.Now())
 			}
-			d.scanned, d.changes, d.isUpdating = view, changes, false
+			d.scanned, d.scannedAt, d.changes, d.isUpdating = view, now, changes, false
 			d.continueUpdate()
 		})
 	}
@@ -49,7 +61,7 @@ func (d *Detector) updateTracker() {
 func (d *Detector) continueUpdate() {
 	if len(d.changes) == 0 {
 		if d.scanned != nil {
-			d.trackedSize = d.scanned.LogSize()
+			d.trackedSize, d.trackedAt = d.scanned.LogSize(), max(d.trackedAt, d.scannedAt)
 		}
 		d.deriveOutdatedKeys()
 		return

@@ -33,6 +33,9 @@ Members count rows without a nonce for 2 minutes, or a crash loop would keep end
 learned a clock only from an answer within the round, which leaves a datagram 0.8 s. After a failed round, one datagram to each member now awaits its answer for 10.5 s (`TestHostLearnsTheClocksOfOverloadedMembers`).
 Counting undated rows instead would let liars replay those of a dead host to a member that has just started. Where UDP is blocked, a forwarder's 700 ms remain the limit.
 
+**A fourth, found by reading.** A member whose scan of the state waited 17 s behind other bulk jobs lacked a host's rotated key, and voted against it. A tracker that is 10.5 s behind now
+counts as an outage of that member (`TestMemberWhoseTrackerIsBehindSuspectsNoProcess`). Rows that wait at a member need no such rule: they count from their dates, so a member that is behind hears too few hosts and abstains.
+
 **Wrong guess.** Votes of members that lag or shed load. Every marked incarnation was silent at its voters, and correctly so.
 
 **Tests.** `TestRestartedAgentIsNotMarkedWhileItAwaitsAReply` and `TestNewProgramIsNotMarkedAfterALateListing` in `internal/testing/sim` failed before. Two more in `slowstart_test.go` bound the fix.
