@@ -50,9 +50,9 @@ type Queue[T any] struct {
 	// eventCount numbers the arrivals and the turns.
 	eventCount                 uint64
 	queuedCount, inFlightCount int
-	// These omit duplicates. sparseCount has the values of the sparse accounts that are not throttled.
-	valueCount, throttledCount, sparseCount int
-	interactive                             recentAccounts
+	// valueCount and throttledCount omit duplicates.
+	valueCount, throttledCount int
+	interactive                recentAccounts
 
 	// shared is nil unless the Queue is a part of that. Relay is then empty, or bounds inFlightCount by relayLimit.
 	shared     *SharedQueue[T]
@@ -119,9 +119,6 @@ func (q *Queue[T]) CountThrottled() int {
 	}
 	return q.throttledCount
 }
-
-// CountSparse returns how many of the other queued values belong to accounts with few values.
-func (q *Queue[T]) CountSparse() int { return min(q.sparseCount, q.valueCount-q.CountThrottled()) }
 
 // Push queues a value.
 func (q *Queue[T]) Push(value T, account Account, priority schema.Priority, deadline time.Duration) *Ticket[T] {
@@ -321,8 +318,6 @@ func (a *accountQueue[T]) addToCounts(sign int) {
 	valueCount := sign * (len(a.queued) - a.duplicateCount)
 	if a.queue.valueCount += valueCount; a.limit < initialAccountLimit || a.isYielding {
 		a.queue.throttledCount += valueCount
-	} else if a.isSparse() {
-		a.queue.sparseCount += valueCount
 	}
 }
 

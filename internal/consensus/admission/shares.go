@@ -99,9 +99,6 @@ func (s *SharedQueue[T]) CountQueued(account Account) int {
 // CountThrottled is Queue.CountThrottled for all shares.
 func (s *SharedQueue[T]) CountThrottled() int { return s.sumCounts((*Queue[T]).CountThrottled) }
 
-// CountSparse is Queue.CountSparse for all shares.
-func (s *SharedQueue[T]) CountSparse() int { return s.sumCounts((*Queue[T]).CountSparse) }
-
 // ListQueued returns the queued values, in a deterministic order.
 func (s *SharedQueue[T]) ListQueued() []T {
 	values := s.direct.ListQueued()

@@ -19,10 +19,6 @@ import (
 // overtake the backlogs of other accounts.
 const maxInteractiveRequests = 8
 
-// With maxInteractiveBacklog queued requests of such accounts, they are the backlog. The interactive lane would then save a round
-// trip of their seconds, at five times the processor time. See journal/storm-batches.md.
-const maxInteractiveBacklog = 128
-
 // publicationTimeout bounds the wait of a submission for which awaitsPublication holds.
 const publicationTimeout = 500 * time.Millisecond
 
@@ -74,7 +70,7 @@ func (s *submission) selectLane() issuer.Lane {
 	switch {
 	case s.IsControl():
 		return issuer.UrgentLane
-	case !s.isInSparseBacklog && len(s.tickets) > 0 && s.tickets[0].CountAccountTickets() <= maxInteractiveRequests:
+	case len(s.tickets) > 0 && s.tickets[0].CountAccountTickets() <= maxInteractiveRequests:
 		return issuer.InteractiveLane
 	default:
 		return issuer.BulkLane

@@ -82,8 +82,6 @@ type Frontend struct {
 	queue, controlQueue admission.SharedQueue[*submission]
 	forwarding          sched.DeferredCall
 	sweepStart          time.Duration
-	// hasSparseBacklog says whether the last fillWindow has left maxInteractiveBacklog requests of sparse accounts in queue.
-	hasSparseBacklog bool
 	// forwarded and control hold what has left the queues and has not been executed.
 	forwarded, control []*submission
 	// The last unsentCount of forwarded have yet to be sent.
@@ -154,8 +152,6 @@ type submission struct {
 	tickets []*admission.Ticket[*submission]
 	// isReplay says that it was in the log before it entered the window, and is no failover.
 	isReplay bool
-	// isInSparseBacklog is the Frontend's hasSparseBacklog when it entered the window.
-	isInSparseBacklog bool
 	// rsaPayer holds its slot in the RSA backlog.
 	rsaPayer admission.Payer
 

@@ -42,7 +42,6 @@ func (f *Frontend) fillWindow() {
 			unchecked, f.checkingCount, f.checkingBytes = append(unchecked, s), f.checkingCount+1, f.checkingBytes+len(s.Encoded)
 		}
 	}
-	f.hasSparseBacklog = f.queue.CountSparse() >= maxInteractiveBacklog
 	for chunk := range slices.Chunk(unchecked, ordering.VerificationChunk) {
 		f.checkSubmissions(chunk, func() {
 			for _, s := range chunk {
@@ -84,7 +83,6 @@ func (f *Frontend) moveToWindow(s *submission) {
 		return
 	}
 	s.inWindow, s.forwardedAt, f.window[s.Digest] = true, f.Scheduler.Now(), s
-	s.isInSparseBacklog = f.hasSparseBacklog
 	switch {
 	case isLogged:
 		s.isReplay = !f.completion.isFailover(s, index)
