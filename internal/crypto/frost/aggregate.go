@@ -61,7 +61,7 @@ func (b *Batch) verifySignatures(firstIndex int, sums []edwards25519.Scalar) boo
 		transcript = append(append(transcript, challenges[i].Bytes()...), sums[i].Bytes()...)
 	}
 	var sum curve.Combination
-	sum.Grow(len(sums) + 2)
+	sum.Grow(len(sums))
 	baseScalar, keyScalars := edwards25519.NewScalar(), map[*Key]edwards25519.Scalar{}
 	for i, weight := range curve.DeriveWeights(transcript, len(sums)) {
 		keyScalar := keyScalars[keys[i]]
@@ -69,11 +69,14 @@ func (b *Batch) verifySignatures(firstIndex int, sums []edwards25519.Scalar) boo
 		baseScalar.MultiplyAdd(&weight, &sums[i], baseScalar)
 		sum.AddTerm(&weight, &b.groupCommitments[firstIndex+i])
 	}
-	for key, scalar := range keyScalars { // the order does not affect the sum
-		sum.AddTerm(&scalar, key.point)
-	}
-	sum.AddBaseTerm(baseScalar.Negate(baseScalar))
+	// The full scalars use tables, so that the sum needs only the doublings of the weights.
 	total := sum.Evaluate()
+	baseScalar.Negate(baseScalar)
+	for key, scalar := range keyScalars { // the order does not affect the sum
+		product := key.getTable().CombineWithBase(&scalar, baseScalar)
+		total.Add(&total, &product)
+		baseScalar = edwards25519.NewScalar()
+	}
 	return total.IsIdentity()
 }
 

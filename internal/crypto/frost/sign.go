@@ -43,25 +43,28 @@ type Batch struct {
 // NewBatch computes the group commitment of each input from the result of SumCommitments, for the
 // coordinator to pass to VerifyBatch at each signer.
 func NewBatch(signers *SignerSet, inputs []Input, sums []Commitment) (*Batch, []Eighth, error) {
-	b, hiding, binding, err := decodeBatch(signers, inputs, sums)
+	b, _, binding, err := decodeBatch(signers, inputs, sums)
 	if err != nil {
 		return nil, nil, err
 	}
-	eighths := hiding
+	// Each R/8 is followed by its R, so that one inversion serves both.
+	points := make([]curve.Point, 2*len(inputs))
 	var scalar edwards25519.Scalar
 	for i := range inputs {
 		// R/8 = D/8 + (b/8)·E
-		_ = sums[i].Hiding.decode(&eighths[i]) // decodeBatch has checked it
+		eighth := &points[2*i]
+		_ = sums[i].Hiding.decode(eighth) // decodeBatch has checked it
 		var combination curve.Combination
 		combination.AddTerm(scalar.Multiply(&b.bindingFactors[i], inverseCofactor), &binding[i])
 		product := combination.Evaluate()
-		b.groupCommitments[i].MultiplyByCofactor(eighths[i].Add(&eighths[i], &product))
+		points[2*i+1].MultiplyByCofactor(eighth.Add(eighth, &product))
 	}
-	groupCommitments := make([]Eighth, len(inputs))
-	for i, coordinates := range curve.Normalize(eighths) {
-		groupCommitments[i] = Eighth(coordinates)
+	groupCommitments, coordinates := make([]Eighth, len(inputs)), curve.Normalize(points)
+	for i := range inputs {
+		groupCommitments[i] = Eighth(coordinates[2*i])
+		b.groupCommitments[i], coordinates[i] = points[2*i+1], coordinates[2*i+1]
 	}
-	b.deriveChallenges(inputs)
+	b.deriveChallenges(inputs, coordinates)
 	return b, groupCommitments, nil
 }
 
@@ -82,7 +85,7 @@ func VerifyBatch(signers *SignerSet, inputs []Input, sums []Commitment, groupCom
 			return nil, fmt.Errorf("group commitment %d: %w", i, err)
 		}
 	}
-	b.deriveChallenges(inputs)
+	b.deriveChallenges(inputs, curve.Normalize(b.groupCommitments))
 	if !b.verifyGroupCommitments(hiding, binding) {
 		return nil, errors.New("a group commitment does not match the sum of the signers' commitments")
 	}
@@ -149,9 +152,8 @@ func decodeBatch(signers *SignerSet, inputs []Input, sums []Commitment) (b *Batc
 	return b, hiding, binding, nil
 }
 
-// deriveChallenges encodes groupCommitments and computes the challenges of RFC 8032.
-func (b *Batch) deriveChallenges(inputs []Input) {
-	coordinates := curve.Normalize(b.groupCommitments)
+// deriveChallenges takes the coordinates of groupCommitments, encodes them and computes the challenges of RFC 8032.
+func (b *Batch) deriveChallenges(inputs []Input, coordinates []curve.Affine) {
 	borrowed := bufferPool.Borrow(1)
 	defer borrowed.Release()
 	buffer := &borrowed.Elements[0]

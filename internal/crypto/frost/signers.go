@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"filippo.io/edwards25519"
 
@@ -16,7 +17,7 @@ var identityEncoding = schema.PublicKey{1}
 // A Key is a Group whose points are checked and decoded. It is immutable.
 type Key struct {
 	encoding           schema.PublicKey
-	point              *curve.Point
+	getTable           func() *curve.Table
 	verificationShares map[schema.MemberID]*verificationShare
 }
 
@@ -31,7 +32,7 @@ func NewKey(group *Group) (*Key, error) {
 	if err != nil {
 		return nil, fmt.Errorf("group key: %w", err)
 	}
-	key := &Key{group.PublicKey, point, map[schema.MemberID]*verificationShare{}}
+	key := &Key{group.PublicKey, sync.OnceValue(func() *curve.Table { return curve.NewTable(point) }), map[schema.MemberID]*verificationShare{}}
 	for _, member := range group.Members {
 		sharePoint, err := decodeVerificationShare(member.VerificationShare)
 		if err != nil {

@@ -153,7 +153,7 @@ func (t *Transcript) VerifyOpenings(openings []Opening) (*Batch, error) {
 	for i := range b.groupCommitments {
 		b.groupCommitments[i].MultiplyByCofactor(&b.groupCommitments[i])
 	}
-	b.deriveChallenges(t.inputs)
+	b.deriveChallenges(t.inputs, curve.Normalize(b.groupCommitments))
 	return b, nil
 }
 
