@@ -38,4 +38,30 @@ Control requests and those of unenrolled keys are checked at once, since their q
 
 `tools/fleet/measure-hosts h10` on an idle machine, one run: 87% of 48,000 commits reached a caller, and a quiet host's p99 was 3.8 s. The goals of 90% and 2 s are missed.
 A target of 0.6 s for the window's base, in place of 1.5, gave 84% against 72% and the same 4.7 s, in one pair of runs whose generators were starved. That decides nothing, and it was not taken.
-A quiet host's request cannot overtake those that are already forwarded, so the next step is priority in the leader's pool and in execution.
+
+## What the window cannot fix
+
+I expected both goals to follow from a shorter time in the window. Four fleets ran side by side, each with its replicas on two cores of a 32-core machine, so the figures are worse than those above.
+The quiet hosts' latency is the longest of any request.
+
+| Target of the base; queueing time | Commits | Reached a caller | Quiet host, first 7 s | Afterwards |
+|---|---|---|---|---|
+| 1.5 s; 0.5 s | 42,100; 36,600 | 86%; 84% | 7.1; 4.8 s | 3.6; 3.6 s |
+| 0.5 s; 0.5 s | 30,900; 34,600 | 85%; 87% | 7.9; 8.4 s | 3.0; 3.1 s |
+| 0.3 s; 0.3 s | 28,600 | 89% | 6.4 s | 1.8 s |
+| With the throttle: 1.5 s; 0.5 s | 31,500; 47,300 | 83%; 85% | 7.4; 3.9 s | 5.1; 3.5 s |
+| With the throttle: 0.7 s; 0.5 s | 42,000 | 89% | 3.3 s | 3.7 s |
+| With the throttle: 0.3 s; 0.3 s | 26,400; 24,800 | 87%; 84% | 3.4; 3.3 s | 2.2; 2.1 s |
+
+A fifth of the window loses a third of the commits and meets neither goal, so the window is unchanged.
+
+**The throttle.** A profile of the first seconds had a quarter in the log's compression. The previous burst had deferred it, and a snapshot, to the idle second before the overload, and both then ran on at full speed.
+They now sleep nine times as long as each step took while a backlog would keep them from starting. Eight runs with it had longest waits of 3.3 to 7.4 s, with a median of 3.9. Twelve without had 4.8 to 8.4 s, with a median of 7.2, in an earlier build.
+
+**What remains.** In a profile of a whole overload, commits have under half of the processor. Handshakes have 12%, since nearly every host dials every replica, the sockets' reads and writes 17%, and the calls on the loop 13%.
+Each cancellation is a frame of its own. With 50 requests in the window, one still takes 0.7 s: every step waits for a processor behind that work.
+
+## Open
+
+- A host should not dial further replicas while the one that has accepted its requests reports a backlog, and should send its cancellations together.
+- A quiet host's request cannot overtake those that are already forwarded.

@@ -46,3 +46,29 @@ The first, second and fourth together gave 122.8, 89.7 and 80.2 µs in storms, a
 | Nonces: the eight lanes of doubles from 3e6993b1, on a Zen 5 | 5.9 to 6.7 µs against 6.3 to 9.2. Too little for a second implementation. |
 | A run as one queue element | Not built. Only the entry replica queues a request, so its queues cost a seventh of their 8 µs. What every replica does for a run is now shared: one signature, one lookup and two hashes a request. |
 | Requests that stay encoded | Not built. Decoding is 1.5 µs, and the rules and the log read nearly every field. |
+| No interactive lane while 128 requests of small hosts are queued, 956b11bc | Removed in the commit "Remove the bulk lane's rule for a backlog of small hosts". 160,000 certificates from 40,000 hosts cost a replica 15.5 s with it and 15.6 without, one run each. Behind relays the queue is at the relays. |
+
+## Many small hosts
+
+`tools/fleet/measure-hosts h5`, one run after these changes: 15.5 s of each replica from 40,000 hosts and 9.9 s from 1,000, so 1.57 times where the goal is 1.25. Both have become cheaper, the dense one more.
+One replica's profile has 1.8 s of request signatures, which is 46 µs for each host. A follower checks them in batches of 64, at 26 µs and 6 for the key's square root. An entry replica checks its own
+and 20,000 hedges as they arrive, nearly one at a time. FROST3 has 0.9 s and its nonces, and the collector 1.0 s.
+
+## Signing at a steady rate
+
+In peak churn a replica coordinated 19,600 signatures where its share of the certificates was 4,400: each replica that holds a hedge signs too. So the count is the problem, more than the arithmetic.
+Least of 30 short runs of `frost.BenchmarkStep`, three times in turn, in µs for a session of one:
+
+| Change | Before | After |
+|---|---|---|
+| `Aggregate` multiplies the key and the base point by tables | 48, 60, 59 | 18, 19, 17 |
+| `NewBatch` has two inversions for three | 51, 52, 65 | 59, 49, 55: within the noise |
+
+Signers could also publish 2^128 times their binding point, which would halve the doublings of each group commitment. That is another scheme than FROST3, without its proof, so it was not built.
+
+## Open
+
+- Check a relay's arrivals in larger batches, and do not check a hedge that will be declined.
+- One origin signature of a head for all members. Each now signs its own, which is a third of the signatures in churn.
+- The event loop still verifies votes and cosignatures, and expands and hashes each proposal.
+- SHA-512 in four lanes of AVX2 would save about 1.4 µs for each certificate.
