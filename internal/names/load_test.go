@@ -157,7 +157,12 @@ func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
 // With two members down, every head waits for the slowest of the others, which the rest are ahead of.
 func TestLateCommitsRefuseNoLookup(t *testing.T) {
 	for relayCount, commitDelay := range []time.Duration{2 * time.Second, 1100 * time.Millisecond} {
-		f, _ := newRelayFixture(t, relayCount)
+		f, relays := newRelayFixture(t, relayCount)
+		for range 8 { // These keep the relay's rounds back to back.
+			_, client := f.NewResolver(names.ResolverConfig{Continuous: true}, relays...)
+			client.IsPartitioned = relayCount > 0
+			f.clock.RunFor(130 * time.Millisecond)
+		}
 		f.requireCurrent("web")
 		f.setDown(true, 6, 7)
 		sched.Every(f.clock, 100*time.Millisecond, func() {

@@ -20,3 +20,19 @@ func FuzzLoadAnswerIsShorterAndNamesItsProbe(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyADialProbeUsesAGrant(t *testing.T) {
+	grantCount := 0
+	grantOnce := func() bool {
+		grantCount++
+		return grantCount == 1
+	}
+	if answer := protocol.AnswerDialProbe(protocol.EncodeLoadProbe(7), grantOnce); answer != nil || grantCount > 0 {
+		t.Errorf("a load probe gets %x after %d grants, expected neither", answer, grantCount)
+	}
+	for _, expected := range []protocol.Load{protocol.LoadLight, protocol.LoadHeavy} {
+		if load, isValid := protocol.ParseLoadAnswer(protocol.AnswerDialProbe(protocol.EncodeDialProbe(7), grantOnce), 7); !isValid || load != expected {
+			t.Errorf("answer has the load %d and validity %t, expected %d", load, isValid, expected)
+		}
+	}
+}
