@@ -98,8 +98,12 @@ The distinction of silent and responding relays, the factor for handshakes and t
 
 | In the simulator, with relays that all lie | Before | Now, as the tests require |
 |---|---|---|
-| A renewal behind 16 relays | up to 160 s | 5.5 s; 10 s with two replicas that claim load; 125 s without UDP or with all loaded |
+| A renewal behind 16 relays | up to 160 s | 5.5 s; 10 s with two replicas that claim load; 130 s without UDP; 545 s with all loaded |
 | A CRL behind three relays, with two silent replicas | within a minute | 15 s |
+
+**Wrong guess:** that one to two minutes would do as the last delay, under a heavy load. A burst of a million certificates on slow machines lasted longer. At 60 s its 65,000 waiting hosts dialled
+the replicas, which then had 16,400 sockets each and committed 13 to 600 entries a second. Each call had drawn its own delay, so a host with ten came at the start of the range.
+A host now draws once, and the range grows with the fleet. So relays that all lie, and also keep the replicas under a heavy load, can hold a call of a fleet with 30 relays for 16 minutes.
 
 A relay that withheld only heartbeats got them back every 30 s, since each sync that it served reset the doubling of its penalty. Demotions now have a count of their own.
 

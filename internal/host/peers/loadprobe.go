@@ -26,6 +26,8 @@ type loadWatch struct {
 	// failureCount counts the probes since the last light load. The next may start at nextProbeAt.
 	failureCount int
 	nextProbeAt  time.Duration
+	// Until answerExpiry, an answer shows that datagrams pass.
+	answerExpiry time.Duration
 	// firstIndex selects the replica that the last probe has asked first.
 	firstIndex int
 }
@@ -107,8 +109,10 @@ func (s *Set) pollLoads(parent *sched.Scope, addresses []string, timeout time.Du
 	for _, address := range addresses {
 		nonce := s.env.Random.Uint64()
 		s.config.Network.SendDatagram(scope, address, protocol.EncodeLoadProbe(nonce), func(answer []byte) {
-			if load, isValid := protocol.ParseLoadAnswer(answer, nonce); isValid && matches(load) {
-				matchCount++
+			if load, isValid := protocol.ParseLoadAnswer(answer, nonce); isValid {
+				if s.loadWatch.answerExpiry = s.env.Now() + 3*maxProbeDelay; matches(load) {
+					matchCount++
+				}
 			}
 			if answerCount++; matchCount > maxFaulty || answerCount == len(addresses) {
 				scope.Close()

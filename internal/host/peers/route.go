@@ -23,11 +23,13 @@ const (
 	minRelayHedgeDelay = 500 * time.Millisecond
 	// A call that the relays have not served for once to twice stallDelay goes to the replicas once those report a light load.
 	stallDelay = 2500 * time.Millisecond
-	// Datagrams may be blocked. So it also goes there unless they report a heavy load, near a final deadline, or after once to twice
-	// fallbackDelayPerRelay for each relay of the fleet. The number of relays stands for that of the hosts.
+	// If no replica answers datagrams, it goes there after once to twice fallbackDelayPerRelay for each relay of the fleet, whose
+	// number stands for that of the hosts. Near a final deadline it does unless they report a heavy load.
 	fallbackDelayPerRelay = 4 * time.Second
-	// Faulty relays may cause the load, so it goes there in any case after once to twice maxFallbackDelay.
-	maxFallbackDelay = time.Minute
+	// Faulty relays may cause that load, so it goes there in any case after minForcedDelay, and up to forcedDelayPerRelay for each of
+	// at most maxCountedRelays. A real backlog of that length then sends the replicas a few hosts at a time.
+	minForcedDelay, forcedDelayPerRelay = time.Minute, 30 * time.Second
+	maxCountedRelays                    = 30
 	// After the replicas have served a call that the relays did not, calls go to both for twice as long as that has
 	// lasted, within these bounds.
 	minBypassDuration, maxBypassDuration = 10 * time.Second, 5 * time.Minute
@@ -53,6 +55,8 @@ type relayHealth struct {
 	records []*relayRecord
 	// unservedSince is nil before the first timeout of a request. See unserved.go.
 	unservedSince map[requestSubject]*time.Duration
+	// fallbackPosition places the host's delays within their ranges. A draw for each call would favour the shortest.
+	fallbackPosition float64
 }
 
 type relayRecord struct {
@@ -144,14 +148,22 @@ func (c *call) handleStall() {
 	s, r := c.set, c.relayed
 	r.record.markStalled(c.startedAt)
 	s.awaitLightLoad(c.scope, c.fallBackToReplicas)
-	drawEnd := func(duration time.Duration) time.Duration {
-		return min(r.waitStart, r.record.stalledSince) + backoff.Draw(s.env.Random, duration, 2*duration)
+	if s.relays.fallbackPosition == 0 {
+		s.relays.fallbackPosition = s.env.Random.Float64()
 	}
-	c.scope.After(drawEnd(maxFallbackDelay)-s.env.Now(), c.fallBackToReplicas)
-	if end := drawEnd(fallbackDelayPerRelay * time.Duration(s.relays.knownCount)); c.scope.IsDeadlineFinal() {
-		c.scope.After(c.limitFallbackDelay(end-c.startedAt), c.fallBackUnlessLoadIsHeavy)
-	} else {
-		c.scope.After(end-s.env.Now(), c.fallBackUnlessLoadIsHeavy)
+	relayCount := min(s.relays.knownCount, maxCountedRelays)
+	getEnd := func(delay, spread time.Duration) time.Duration {
+		return min(r.waitStart, r.record.stalledSince) + delay + time.Duration(s.relays.fallbackPosition*float64(spread))
+	}
+	c.scope.After(getEnd(minForcedDelay, forcedDelayPerRelay*time.Duration(relayCount))-s.env.Now(), c.fallBackToReplicas)
+	delay := fallbackDelayPerRelay * time.Duration(relayCount)
+	c.scope.After(getEnd(delay, delay)-s.env.Now(), func() {
+		if s.env.Now() >= s.loadWatch.answerExpiry {
+			c.fallBackUnlessLoadIsHeavy()
+		}
+	})
+	if remaining, _ := c.scope.GetRemainingTime(); c.scope.IsDeadlineFinal() {
+		c.scope.After(c.limitFallbackDelay(s.env.Now()+remaining-c.startedAt), c.fallBackUnlessLoadIsHeavy)
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,8 +24,8 @@ func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
 	}{
 		"light load":        {timeout: 5500 * time.Millisecond},
 		"two replicas lie":  {heavyCount: 2, timeout: 10 * time.Second},
-		"without datagrams": {dropsDatagrams: true, timeout: 125 * time.Second},
-		"heavy load":        {heavyCount: 7, timeout: 125 * time.Second},
+		"without datagrams": {dropsDatagrams: true, timeout: 130 * time.Second},
+		"heavy load":        {heavyCount: 7, timeout: 545 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, make([]int, 16)...)
@@ -67,6 +68,31 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 				t.Errorf("%d dials of replicas and %d datagrams, expected no dial and at most six probes", client.ReplicaDialCount, client.DatagramCount)
 			}
 		})
+	}
+}
+
+// The hosts of a long backlog must not reach the replicas together, however many calls each has.
+func TestHostsLeaveTheirRelaysOneByOneUnderAHeavyLoad(t *testing.T) {
+	const hostCount, relayCount = 24, 12
+	cluster, workload := bootWithRelays(t, make([]int, relayCount)...)
+	for _, replica := range cluster.Replicas {
+		replica.ClaimedLoad = protocol.LoadHeavy
+	}
+	for _, r := range cluster.Relays {
+		r.Lie("drop-requests")
+	}
+	var clients []*Client
+	for number := range hostCount * 5 {
+		if number < hostCount {
+			clients = append(clients, cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head}))
+		}
+		client := clients[number%hostCount]
+		client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", number))}, func(*submit.Result, error) {})
+	}
+	workload.Crash()
+	require(t, cluster.RunFor(100*time.Second))
+	if waiting := slices.DeleteFunc(clients, func(c *Client) bool { return c.ReplicaDialCount > 0 }); len(waiting) < hostCount*2/3 {
+		t.Errorf("%d of %d hosts have dialled no replica, expected at least two thirds", len(waiting), hostCount)
 	}
 }
 
