@@ -32,7 +32,8 @@ run in a new network namespace, and need Linux with unshare, ip and tc in PATH.`
 				return err
 			}
 			defer removeDirectory()
-			options.StormArguments = arguments
+			options.StormArguments, options.Progress = arguments, command.ErrOrStderr()
+			options.HasRSARoot = options.HasRSARoot || options.RSAFloodRate > 0
 			report, err := sites.Run(command.Context(), options)
 			if err != nil {
 				return err
@@ -47,6 +48,8 @@ run in a new network namespace, and need Linux with unshare, ip and tc in PATH.`
 	flags.DurationVar(&options.FaultDelay, "fault-after", 0, "time from the first request to the fault, which may be negative")
 	flags.DurationVar(&options.SetupTime, "setup-time", 10*time.Second, "time for the hosts to enrol and fill their caches")
 	flags.BoolVar(&options.HasRSARoot, "rsa-issuer", false, "create an RSA root first")
+	flags.IntVar(&options.RSAFloodRate, "rsa-flood", 0, "`requests` a second that 300 further hosts send to an RSA root; the report omits them")
+	flags.DurationVar(&options.RSAFloodDuration, "rsa-flood-time", 12*time.Second, "duration of that flood")
 	output.addFlags(command)
 	return command
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"time"
@@ -28,6 +29,11 @@ type Options struct {
 	FaultDelay time.Duration
 	// StormArguments are further flags of `septet-fleet storm`.
 	StormArguments []string
+	// RSAFloodRate, unless 0, is the requests a second that further hosts send to the RSA issuer for RSAFloodDuration. The report omits them.
+	RSAFloodRate     int
+	RSAFloodDuration time.Duration
+	// Progress gets a summary of that flood.
+	Progress io.Writer
 }
 
 type runner struct {
@@ -45,15 +51,15 @@ func Run(ctx context.Context, options Options) (*fleet.Report, error) {
 	return (&runner{options, cluster}).runStorm(ctx)
 }
 
-func (r *runner) runStorm(ctx context.Context) (*fleet.Report, error) {
-	start, reports := time.Now().Add(r.options.SetupTime), make([]*fleet.Report, len(Datacenters))
-	shards, shardCtx := errgroup.WithContext(ctx)
+// startShards adds one shard of a storm in each site to shards. The result is complete when they have ended.
+func (r *runner) startShards(ctx context.Context, shards *errgroup.Group, runID string, start time.Time, arguments []string) []*fleet.Report {
+	reports := make([]*fleet.Report, len(Datacenters))
 	for i, datacenter := range Datacenters {
 		shards.Go(func() error {
-			command := r.cluster.Command(shardCtx)
+			command := r.cluster.Command(ctx)
 			command.Path, command.Env = r.options.Executable, append(command.Env, r.cluster.ListSettings(datacenter)...)
-			command.Args = slices.Concat([]string{r.options.Executable, "storm"}, r.options.StormArguments, []string{
-				"--json", "--timeline", "--run-id", "sites", "--datacenter", datacenter, "--start-at", start.Format(time.RFC3339Nano),
+			command.Args = slices.Concat([]string{r.options.Executable, "storm"}, arguments, []string{
+				"--json", "--timeline", "--run-id", runID, "--datacenter", datacenter, "--start-at", start.Format(time.RFC3339Nano),
 				"--shards", strconv.Itoa(len(Datacenters)), "--shard", strconv.Itoa(i),
 			})
 			var stderr bytes.Buffer
@@ -63,6 +69,19 @@ func (r *runner) runStorm(ctx context.Context) (*fleet.Report, error) {
 				return fmt.Errorf("the storm in %s printed no report (%w): %s", datacenter, err, bytes.TrimSpace(stderr.Bytes()))
 			}
 			return nil
+		})
+	}
+	return reports
+}
+
+func (r *runner) runStorm(ctx context.Context) (*fleet.Report, error) {
+	start := time.Now().Add(r.options.SetupTime)
+	shards, shardCtx := errgroup.WithContext(ctx)
+	reports := r.startShards(shardCtx, shards, "sites", start, r.options.StormArguments)
+	var floodReports []*fleet.Report
+	if rate := r.options.RSAFloodRate; rate > 0 {
+		floodReports = r.startShards(shardCtx, shards, "flood", start, []string{
+			"--issuer=rsa", "--hosts=300", "--timeout=5s", fmt.Sprint("--rate=", rate), fmt.Sprint("--instances=", rate*int(r.options.RSAFloodDuration/time.Second)),
 		})
 	}
 	runAt := func(at time.Time, action func(context.Context) error) {
@@ -81,6 +100,13 @@ func (r *runner) runStorm(ctx context.Context) (*fleet.Report, error) {
 	}
 	if err := shards.Wait(); err != nil {
 		return nil, err
+	}
+	if floodReports != nil {
+		flood, err := fleet.MergeReports(floodReports)
+		if err != nil {
+			return nil, fmt.Errorf("RSA flood: %w", err)
+		}
+		fmt.Fprintf(r.options.Progress, "RSA flood: %d certificates were issued, and %d requests failed\n", flood.Verified, flood.Failed)
 	}
 	return fleet.MergeReports(reports)
 }
