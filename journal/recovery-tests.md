@@ -26,8 +26,8 @@ My first checker reported each cosignature of a promised member. One for a tree 
 
 ## Random histories
 
-`sweep -recovery` ran 4,307 seeds without a failure, of a goal of 10,000; a seed takes 3 to 4 s of one core. Seeds 1 to 24, 100 to 424 and 10,000 to 12,909 ran before
-incarnations were merged, and 30,000 to 30,725 and 40,000 to 40,321 after that. The histories did not find the planner's bug or the deadlock above, which need longer or more exact sequences.
+`sweep -recovery` ran 4,707 seeds without a failure, of a goal of 10,000; a seed takes 3 to 4 s of one core. Seeds 1 to 24, 100 to 424 and 10,000 to 12,909 ran before
+incarnations were merged, and 30,000 to 30,725 and 40,000 to 40,321 after that. Only 900,001 to 900,400 ran with the plan's other members. The histories did not find the planner's bug or the deadlock above, which need longer or more exact sequences.
 
 ## Replaced tests
 
@@ -68,3 +68,13 @@ Names omit `Test`. Tests that kept their name are not listed.
 
 The four holes of the first design are `CosignerOfABoundaryProtectsTheNextEpoch`, `BatchThatOnlyLiarsReportIsNotKept`,
 `MembersWithoutARecordedSizeSignOnlyALoss` and `ResharingEndsNoEpoch`. `LossThatNoCRLCanListReplacesTheRoot` covers a long loss.
+
+## The scripts of earlier findings
+
+Sixteen scripts outside the repository each showed one bug of a restore on real processes. Thirteen hold, one of them after it was made to wait for the agent's receipt file. Three cannot run their steps:
+one repeats a `member add` that a recovery now keeps, and two use an agent of ef92d7e or a token of state version 1, which are refused with the cause.
+
+## Open
+
+- 5,300 more seeds, for the goal of 10,000: `go run ./internal/testing/sim/sweep -recovery -first 910001 -count 5300`.
+- The random histories seldom have overlapping plans with different members. `recoverymembers_test.go` and the model cover those.
