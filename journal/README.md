@@ -45,6 +45,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Truncating the log at a recovery](truncation-at-a-recovery.md)
 - [A snapshot below the replica's own log](snapshot-below-the-log.md)
 - [State sync from all sources](state-sync-from-all-sources.md)
+- [Catching up during a storm](catch-up-in-a-storm.md)
 - [A membership waits for the log](membership-waits-for-the-log.md)
 - [Stopping a replica on purpose](rolling-restart.md)
 - [One definition of the margin](health-margin.md)
@@ -93,6 +94,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [What one request costs the state machine](state-execution-cost.md)
 - [Executing a storm of first issuances](state-storm-cost.md)
 - [Tries in an arena](trie-arena.md)
+- [The cost of all that follows the ordered batch](execution-cost.md)
 - [The state that churn leaves](churn-state.md)
 - [When a client sends a request to a second replica](client-hedging.md)
 - [One calling policy, with one budget](calling-policy.md)

@@ -74,6 +74,4 @@ copies of one entry, whose subtrees have one hash for each height, and stores on
 
 The log then ended at 2^38 entries, after three years at this rate. That was the file of leaf hashes nearing ext4's 16 TiB, and five levels of tiles would have ended it at 2^40. Neither needed a state version:
 the file continues in a second one, and an edge has a sixth level, under its own format version, only once that has a hash. The limit is now 2^43, or 105 years, since a sequence number is a log size and 20 more bits.
-
-The test at 2^38 did not end. An auditor wrote and synced one empty index file for each 2^20 entries that it skipped, which is 80,000 for a new auditor of a one-year-old log, and compared
-each number with all others at every start. The file before a gap now says where the gap ends.
+The test at those sizes found [a bug in the auditor](bugs/audit/index-file-for-each-skipped-segment.md).

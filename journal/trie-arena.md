@@ -81,7 +81,7 @@ One storm of 1,600,000 with the vector code, on a busy host and beside another b
 | Indexes | 1.2% |
 
 Marking had been 29%. With the collectors that cheap, the headroom then went from 300 to 200 MB and the trigger from a tenth to a fourteenth. That should save about 170 MB, and was not measured alone.
-Two fifths of a merge are hashing, and most of the rest is cache misses on siblings and on reused slots. Go has no prefetch instruction for a store.
+Two fifths of a merge are hashing, and most of the rest is cache misses on siblings and on reused slots. Go has no prefetch instruction for a store. [execution-cost.md](execution-cost.md) has the later changes.
 
 A lookup now compares one word per level above bit 64. In three noisy profiles of an audit, `Get` went from 0.37, 0.23 and 0.31 s to 0.26, 0.36 and 0.19, which proves no gain.
 

@@ -60,3 +60,20 @@ func TestOverlayReadsLikeTheMergedTrie(t *testing.T) {
 		}
 	}
 }
+
+// A decoded record may alias its encoding, and stay in a cache or a View.
+func TestValuesOutliveTheReuseOfTheirLayer(t *testing.T) {
+	t.Parallel()
+	key, layer := kindRequest.orderedKey(1), new(updateLayer)
+	records := &overlay{layers: []*updateLayer{layer}}
+	records.Store(key, &committedRequest{7})
+	value, _ := records.Get(key)
+	scanned := collectUpdates(records.Scan(kindRequest.prefix()), 1)
+	layer.reset()
+	if _, isFound := records.Get(key); isFound {
+		t.Error("a layer has a record after its reset")
+	}
+	records.Store(key, &committedRequest{8})
+	requireEqual(t, "index from Get", decodeRecord[committedRequest](value).Index, 7)
+	requireEqual(t, "index from Scan", decodeRecord[committedRequest](scanned[0].Value).Index, 7)
+}

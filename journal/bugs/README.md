@@ -173,6 +173,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The auditor was silent about a mirror from before `admin set`](audit/auditor-silent-about-former-admins.md)
 - [The auditor was silent about a mirror from before a recovery](audit/auditor-silent-about-missing-recovery.md)
 - [After 17 recoveries, an approved loss was reported as a fork](audit/evicted-auditor-accuses-members.md)
+- [A new auditor of a long log wrote a file for each million pruned entries](audit/index-file-for-each-skipped-segment.md)
 - [A later recovery reduced a fork to a warning](audit/later-recovery-excuses-fork.md)
 - [`log mirror --repair` replaced an intact `<bundle>.last` with a narrower bundle](audit/mirror-repair-narrows-last-bundle.md)
 - [`log mirror --repair` replaced an intact `snapshot.first` after the retention was shortened](audit/mirror-repair-replaces-first-snapshot.md)
@@ -273,6 +274,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The limit on costly refusals changed execution without a state version](consensus/costly-limit-without-state-version.md)
 - [A `max_clock_skew` below the real skew prevented its own reversal](consensus/k4-clock-skew-blocks-its-reversal.md)
 - [Repeated calls for one request stopped the event loop, and hid or refused other callers](consensus/duplicate-calls.md)
+- [A replica behind a gap verified every proposal again and again](consensus/lagging-replica-verifies-without-bound.md)
 - [A faulty leader or a view change replaced a batch that only logs held](consensus/leader-replaces-executed-batch.md)
 - [A lying leader made every issuance time out, and was not replaced](consensus/liars-costly-batches.md)
 - [A lying leader added about 1,000 empty batches a second to the log](consensus/liars-empty-batches.md)
