@@ -44,6 +44,6 @@ The paused replica had 781 and 756 MiB when it had caught up, so the first peak 
 
 ## Open
 
-- The three changes were not timed apart, and the threshold has no test. The factor of two is an estimate from 30 s for a snapshot of 3.3 million leaves.
+- The three changes were not timed apart. The factor of two is an estimate from 30 s for a snapshot of 3.3 million leaves.
 - A replica that is far behind still becomes leader in its turn, and costs a view change.
 - The client verifies a snapshot's chunks one at a time. A restart from disk uses all cores.

@@ -69,3 +69,17 @@ func TestLongGapIsFetchedFromSeveralSourcesAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeStateReplaysAGapForWhichASmallOneFetchesASnapshot(t *testing.T) {
+	for leafCount, expectsSnapshot := range map[int]bool{100_000: true, 3_000_000: false} {
+		f := newFixture(t)
+		f.leafCount, f.target = leafCount, &schema.Head{Tree: schema.Tree{Size: 1_000_000}, Seal: f.target.Seal}
+		for _, source := range f.Peers.List() {
+			source.Announced.Size = f.target.Size
+		}
+		f.syncer.ContinueCatchUp()
+		if _, isSnapshot := f.Peers.Sent[0].(*peermsg.FetchSnapshot); isSnapshot != expectsSnapshot {
+			t.Errorf("with %d leaves the first fetch is a %T, expected a snapshot: %t", leafCount, f.Peers.Sent[0], expectsSnapshot)
+		}
+	}
+}

@@ -20,6 +20,7 @@ type fixture struct {
 	target        *schema.Head
 	mayAppend     bool
 	recoveredSize int64
+	leafCount     int
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -31,7 +32,7 @@ func newFixture(t *testing.T) *fixture {
 	f.syncer.Init(statesync.Config{
 		Env: f.Env, Peers: &f.Peers, IsBusy: func() bool { return false }, HasWaitingClients: func() bool { return false },
 		GetProgress: func() statesync.Progress {
-			return statesync.Progress{Size: f.Ledger.Log.Size(), Target: f.target, MayAppend: f.mayAppend, IsLearner: true, MinReliableSize: f.recoveredSize}
+			return statesync.Progress{Size: f.Ledger.Log.Size(), Target: f.target, LeafCount: f.leafCount, MayAppend: f.mayAppend, IsLearner: true, MinReliableSize: f.recoveredSize}
 		},
 		GetCommitted: func() (*schema.Head, *state.View) { return f.Stored.Head, f.GetView() },
 		AppendFetched: func(job func() ([]*ledger.Batch, error), done func(bool)) {
