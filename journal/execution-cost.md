@@ -37,6 +37,8 @@ The same with `-instances 480000 -batch 2048 -incarnations`, which is how agents
 | A prefetch keeps its results, 901c81bf | 23.5, 26.0, 29.7 | 21.0, 23.1, 22.3 | 37.3, 44.5, 42.6 |
 | A release takes its host from the cache, 226d7d0a | 23.5, 26.3, 30.2 | 20.6, 23.0, 22.5 | 34.2, 38.4, 39.7 |
 
+Two lists of a host escaped to the heap in each encoding. Copying them only in a decoding saves 2 of the 19 allocations of a certificate in these stages, and was not timed.
+
 The rules are the longest serial stage: 5.5 to 6.1 µs in the first table, and 6.5 to 8.7 for a first certificate and 6.0 to 6.7 for a renewal in the second. The target is 6.
 
 One storm of 1,600,000 after the first table took 50.8 s, 89.8 µs for each certificate and replica, and 2,403 MiB. Its profile, in µs:

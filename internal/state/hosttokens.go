@@ -27,7 +27,7 @@ func wireHostTokens(c *wire.Codec, h *hostTokens) {
 	earlier := h.listEarlierTokens()
 	wire.List(c, &earlier, maxEarlierTokens)
 	if c.Decoding() && len(earlier) > 0 {
-		h.EarlierTokens = &earlier
+		h.EarlierTokens = new(earlier) // &earlier would allocate in each encoding too
 	}
 	wire.Int64(c, &h.RevocationIndex)
 	c.Bool(&h.IsAbsent)

@@ -98,7 +98,7 @@ func wireHostSenders(c *wire.Codec, h *hostSenders) {
 	senders := h.listSenders()
 	wire.List(c, &senders, maxSenders)
 	if c.Decoding() && len(senders) > 0 {
-		h.Senders = &senders
+		h.Senders = new(senders)
 	}
 	schema.WireDuration(c, &h.MonitoredRequestAge)
 }
