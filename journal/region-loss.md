@@ -29,12 +29,13 @@ No live host was marked, and no host dialled a replica.
 
 ## The full size, on separate machines
 
-Each row is one run of `region-loss` with 100,000 hosts, replicas of 4 threads and relays of 2. The machines had up to 65% steal, and the generator's lag discards each run's latencies by its own rule.
+Each row is one run of `region-loss` with 100,000 hosts, replicas of 4 threads and relays of 2. The machines had up to 65% steal, and the generator's lag discards the latencies of the first two.
 
 | Commit | Change | p99 | Lookups refused | Last in DNS |
 |---|---|---|---|---|
 | cb02a3fa | 4,096 endpoints a slot | 9,328 ms | 1% | 30.5 s |
 | 07b85622 | 1,536 a slot; a sync's round also waits 2.5 s for attestations | 2,064 ms | 0 | 30.8 s |
+| ef8b9a82 | 1,792 a slot, and the two changes at the relays | 940 ms | 0 | 31.0 s |
 
 **A slot must take less than the longest spacing.** The leader spaces its proposals by their commit latency, up to 60 ms, so a small fixed budget paces itself on any machine. A budget of 4,096 took
 about twice that, hashing included. All 16 slots of the pipeline then filled, and the entry replicas' windows queued the rest. With 1,536, 99.9% of the requests took under 1 s at a replica.
@@ -42,6 +43,9 @@ An endpoint that stays as it is costs a third of one that changes, so the adopti
 
 **The relays were next.** A third of `Mirror.Apply`, 3.2 of 9.2 s, compared two versions to detect steps that undo each other. It now does so only if keys repeat. And the one worker that verifies receipts
 yielded after each job, which cost it a time slice of each goroutine of the merge: 23 ms for a job of 0.1 ms in `BenchmarkBulkJobsBesideLongWork`, and now 0.38 ms. The budget then rose to 1,792 endpoints.
+
+**Wrong guess:** that 17% more would end the withdrawal sooner than 1,536 had. It ran from 17.5 to 29 s, with slots at the longest spacing and replicas at 3.1 of 4 cores. The budget is now 2,048.
+A replica's diff of two versions for the mirrors takes 3.7 s of that. Reading 16 pairs of nodes ahead gained only 19% (11.5 to 9.4 ms for 4,096 changes), and was dropped.
 
 | Option, on paper | Why it lost |
 |---|---|
