@@ -34,5 +34,8 @@ server's status write and its watch. Each latency is p50/p99 in milliseconds, fo
 The first run meets the 50 ms and the second misses it. The machine's virtual processors waited 753 s for their host over both runs, and Septet's own p99 was four times as high in the second, so
 contention is the likely cause; that was not shown, and there was no third run. At the limit, most of the wait precedes the creation, so it is the API server's.
 
+Three later runs with 12,000 pods added 32 and 30, 27 and 32, and 22 and 24 ms, with no change to the signer. Their processors waited 33, 13 and 3 s for the host, in about 70 s each, which fits
+that cause. The 50,000 pods were not repeated. An earlier attempt, with a prebuilt test binary and another `PATH`, failed during its setup in all three runs, for a cause that was not found.
+
 A request costs the controller 2.3 to 3.2 ms of processor time. At 400 a second that was 19% garbage collection, 17% decoding the watch's JSON and 12% verifying the receipt, whose head few
 requests share at such rates. Protobuf for `v1` would save most of the second, at the price of a second code path that CI cannot run. It was not tried.
