@@ -22,6 +22,12 @@ I patched the hosts to count each stage and each dial by its cause, and delayed 
 The third and fourth change took 5,978 dials from 1,500 hosts to 210 from 3,000, all of them by hosts with resolvers. With all but the last, 10,000 hosts behind three relays at a load average of 110
 made 354 dials, a replica had 87 sockets, and no host was marked.
 
+## The full size again
+
+With all of these and the other gains of that day (99a005dc), a cold restart took 63.4 s, with 23,000 dials, 2,069 sockets and 3.3 GB. The sockets came with the replicas' start, probably from the 2,000 hosts with a resolver.
+Three hosts that the generator starts last were marked after 33 s; I did not find out whether they had started. A quorum served after 7 s, and the log grew at its full rate after 24 s.
+A relay admitted no key, and so served no listing, until its mirror had filled, 7 to 9 s after the quorum. It now admits keys to listings before that, with a permit of their own.
+
 | Option, on paper | Why it lost |
 |---|---|
 | Accept a head that disagrees with the wall clock only after two advances | The relays' files and the replicas' last head give two. |
@@ -35,5 +41,6 @@ without TLS and system calls. After a start a replica derives 100,000 keys in 7 
 
 ## Open
 
+- Relays fetched each listing twice, since a host hedges one that its relay has accepted, and 5% of the hosts had a step that timed out.
 - Hosts that start before all their relays listen go to the replicas at once, whatever the load.
 - The detector of state version 3 still scans each changed host, 1% of a replica in a cold restart.

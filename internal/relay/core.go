@@ -45,15 +45,17 @@ type Faults struct {
 
 // A Core serves hosts from its caches and its own calls to the replicas. Use it and its sessions only on the loop.
 type Core struct {
-	config       CoreConfig
-	host         *host.Host
-	names        *names.Relay
-	admission    *admission
-	registration *registration
-	forwarder    *forwarder
-	reads        *readCache
-	revocations  *revocationCache
-	heartbeats   *heartbeat.Forwarder
+	config    CoreConfig
+	host      *host.Host
+	names     *names.Relay
+	admission *admission
+	// earlyAdmission admits keys to listings until the mirror has a head. It takes the word of a replica of any age.
+	earlyAdmission *admission
+	registration   *registration
+	forwarder      *forwarder
+	reads          *readCache
+	revocations    *revocationCache
+	heartbeats     *heartbeat.Forwarder
 	// head is served until headExpiry.
 	head       *schema.Head
 	headExpiry time.Duration
@@ -67,6 +69,7 @@ func NewCore(config CoreConfig) (_ *Core, err error) {
 	}
 	c.host.Trust.Losses.Subscribe(func(loss trust.Loss) { c.names.DropHead(loss.ContainsHead) })
 	c.admission = newAdmission(c.host.Scheduler, newKeyCheck(upstream, func() *schema.Head { return c.names.Status().Head }))
+	c.earlyAdmission = newAdmission(c.host.Scheduler, func(keys []schema.PublicKey, done func([]schema.Hash, error)) { upstream.CheckKeys(keys, 0, done) })
 	c.heartbeats, c.revocations = newHeartbeatForwarder(c.host), newRevocationCache(c)
 	c.forwarder, c.reads = newForwarder(c.host), newReadCache(c.host)
 	c.registration = &registration{host: c.host, scope: c.host.Lifetime.NewChild(), getAddress: config.GetAddress, findAddress: c.names.FindAddress}

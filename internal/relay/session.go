@@ -35,6 +35,8 @@ type Session struct {
 	scope   *sched.Scope
 	queries *rate.Limiter
 	permit  permit
+	// earlyPermit is nil unless the host has asked for a listing before the mirror had a head.
+	earlyPermit *permit
 	// names is nil until the first sync of an admitted key.
 	names *names.Session
 	// requests is nil, or holds the unanswered ones by their call IDs.
@@ -71,6 +73,9 @@ func (s *Session) Close() {
 		s.core.forwarder.cancelRequest(s.requests[callID])
 	}
 	s.core.admission.closePermit(&s.permit)
+	if s.earlyPermit != nil {
+		s.core.earlyAdmission.closePermit(s.earlyPermit)
+	}
 	if s.names != nil {
 		s.names.Close()
 	}
@@ -188,7 +193,7 @@ func (s *Session) dispatchCall(c *call) {
 	case *protocol.GetReceipt:
 		s.serveEnrolled(c, func() { s.core.reads.serveReceipt(c, message) })
 	case *protocol.GetRegistrations:
-		s.serveEnrolled(c, func() { s.core.reads.serveRegistrations(c, message) })
+		s.serveListing(c, message)
 	default:
 		c.Refuse(schema.Refuse(schema.Malformed, "a relay does not serve %T", message))
 	}
@@ -196,11 +201,29 @@ func (s *Session) dispatchCall(c *call) {
 
 // serveEnrolled calls serve once a replica has admitted the connection's key, and otherwise refuses c.
 func (s *Session) serveEnrolled(c *call, serve func()) {
-	s.core.admission.admit(&s.permit, func(refusal *schema.Refusal) {
+	s.core.admission.admit(&s.permit, c.refuseOrRun(serve))
+}
+
+// serveListing does not wait for the mirror, since after a cold restart every certificate waits for a listing.
+func (s *Session) serveListing(c *call, message *protocol.GetRegistrations) {
+	serve := func() { s.core.reads.serveRegistrations(c, message) }
+	if s.core.names.Status().Head != nil {
+		s.serveEnrolled(c, serve)
+		return
+	}
+	if s.earlyPermit == nil {
+		s.earlyPermit = &permit{key: s.permit.key, source: s.permit.source}
+	}
+	s.core.earlyAdmission.admit(s.earlyPermit, c.refuseOrRun(serve))
+}
+
+// refuseOrRun returns the callback of an admission.
+func (c *call) refuseOrRun(serve func()) func(*schema.Refusal) {
+	return func(refusal *schema.Refusal) {
 		if refusal != nil {
 			c.Refuse(refusal)
 		} else {
 			serve()
 		}
-	})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/liveness"
 	"github.com/lomafreight/septet/schema"
@@ -98,4 +99,33 @@ func TestPredecessorThatStillRunsKeepsNoDeadSuccessor(t *testing.T) {
 	require(t, successor.WaitUntilRegistered())
 	successor.Crash()
 	waitForMembers(t, cluster, withdrawalTimeout, agents[1:]...)
+}
+
+// A mirror of a million names takes seconds to fill, and no certificate of an agent precedes its listings.
+func TestRelayServesListingsBeforeItsMirrorHasAHead(t *testing.T) {
+	cluster, agents := bootAgentsBehindRelays(t)
+	for _, r := range cluster.Relays {
+		r.Crash()
+		r.Start()
+		r.Client.DropsReply = isMessage[*protocol.SyncReply]
+	}
+	agents[0].Crash()
+	restarted := agents[0].StartProcess("agent", map[string]string{agents[0].Name: agentAddress})
+	stranger, servedCount := cluster.NewClient(), 0
+	for _, r := range cluster.Relays {
+		r.FilterReply = func(call, reply protocol.Message) protocol.Message {
+			if isMessage[*protocol.RegistrationsReply](reply) {
+				servedCount++
+				if call.(*protocol.GetRegistrations).HostKey == schema.PublicKeyOf(stranger.Key) {
+					t.Error("a relay has served a key that is not enrolled")
+				}
+			}
+			return reply
+		}
+	}
+	cluster.StartClient(host.Config{HostKey: stranger.Key, Process: "agent"})
+	require(t, restarted.WaitUntilRegistered())
+	if servedCount < 2 {
+		t.Errorf("the relays have served %d listings, expected 2", servedCount)
+	}
 }
