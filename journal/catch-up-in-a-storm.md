@@ -11,7 +11,7 @@ In a cold restart of the large fleet on separate machines, one replica started 8
 | One fetch at a time, of 3 MB at a busy source's 8 MB/s, gives about 15,000 entries a second. The storm added 20,000. | Four further ranges are fetched from other sources. |
 | It took a snapshot above 500,000 missing entries, whatever the state's size. That holds two states in memory, and the skipped entries are fetched afterwards anyway. | The threshold is at least half the state's leaves. |
 
-A replica that is that far behind does not vote. That costs no commit: a head needs five cosignatures, and so five members that have executed its slot. The leader is at most 16 slots ahead of that head,
+A replica that is that far behind does not vote. That costs no commit: a head needs five cosignatures, and so five members that have executed its slot. The leader is at most 16 slots ahead of that head, or 32 after a view change,
 so a member that has fetched it is near enough again.
 
 ## Options for the fetches
@@ -46,4 +46,5 @@ The paused replica had 781 and 756 MiB when it had caught up, so the first peak 
 
 - The three changes were not timed apart. The factor of two is an estimate from 30 s for a snapshot of 3.3 million leaves.
 - A replica that is far behind still becomes leader in its turn, and costs a view change.
+- While the quorum needs a replica that is far behind, no slot is decided, so by the code the others replace leaders and double their timeouts until it is near. That was not measured.
 - The client verifies a snapshot's chunks one at a time. A restart from disk uses all cores.

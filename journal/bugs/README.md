@@ -509,6 +509,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`log mirror --repair` kept a damaged page of the epoch chain](storage/repair-keeps-damaged-chain-page.md)
 - [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
 - [A lowered retention made replicas download one snapshot in a loop](storage/retention-lowered-refetches-snapshot.md)
+- [A throttled job delayed the stop of a replica, and its appends](storage/throttle-delays-stop-and-append.md)
 
 ## Tests and checkers
 

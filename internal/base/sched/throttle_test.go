@@ -23,3 +23,20 @@ func TestThrottlePausesInProportionAndOnlyWhileOn(t *testing.T) {
 		}
 	})
 }
+
+// A stopped Loop waits for its jobs, and no longer calls Set.
+func TestThrottleExpiresWithoutFurtherCallsOfSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepCount, stepDuration, maxDelay = 1000, 10 * time.Millisecond, 3 * time.Second
+		var throttle Throttle
+		throttle.Set(true)
+		start, pause := time.Now(), throttle.StartJob()
+		for range stepCount {
+			time.Sleep(stepDuration)
+			pause()
+		}
+		if delay := time.Since(start) - stepCount*stepDuration; delay > maxDelay {
+			t.Errorf("the job has paused for %v, expected at most %v", delay, maxDelay)
+		}
+	})
+}

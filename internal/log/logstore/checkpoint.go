@@ -142,7 +142,9 @@ func (s *Store) writeTiles(flushed *window) error {
 			var err error
 			if level == BundleLevel {
 				err = s.files.writeBundle(number, flushed.getBundleData(number, TileWidth))
-				pause()
+				if !s.isMaintenanceOverdue() {
+					pause()
+				}
 			} else {
 				err = s.files.writeHashTile(makeFullTile(level, number), flushed.levels[level].getTile(number))
 			}

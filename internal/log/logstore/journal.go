@@ -29,7 +29,7 @@ const (
 // Append adds entries and returns the new tree. The call is atomic across a crash, and costs one
 // fdatasync unless Maintain has fallen behind by 128 MiB.
 func (s *Store) Append(entries [][]byte) (tlog.Tree, error) {
-	if s.window.Load().pendingBytes > maxPendingBytes {
+	if s.isMaintenanceOverdue() {
 		if err := s.Maintain(); err != nil {
 			return tlog.Tree{}, err
 		}
@@ -57,6 +57,9 @@ func (s *Store) Append(entries [][]byte) (tlog.Tree, error) {
 	s.window.Store(&next)
 	return next.tree, nil
 }
+
+// isMaintenanceOverdue reports whether Append waits for Maintain.
+func (s *Store) isMaintenanceOverdue() bool { return s.window.Load().pendingBytes > maxPendingBytes }
 
 // addRecords adds the entries of records to an unpublished window. It overwrites records and their indexes.
 func (w *window) addRecords(records [][]byte) {

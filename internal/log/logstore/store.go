@@ -47,7 +47,7 @@ const (
 
 // A Store is an open log.
 type Store struct {
-	// Throttle slows Maintain and Prune.
+	// Throttle slows Maintain and Prune, unless Append waits for them.
 	Throttle sched.Throttle
 
 	directory disk.FS
