@@ -44,6 +44,24 @@ p99 and the slowest request, in ms; one seed. Each row includes those above it. 
 Without a change of the leader, the liars that I combined by hand gave at most 234 ms: withheld and late shares, discarded and duplicated requests, and a leader 25 ms late.
 At 270 a second and 20 ms, behind 12 relays, the simulator gives 64 ms healthy, 76 paused and 118 stalling.
 
+A search of 60 pairs (`-short -round-trip 70ms -rate 400 -change-rate 200 -relays 2 -relay-fault drop-outcomes -generations 4 -size 10`) estimated at most 424 ms.
+Its four worst had a view change, which a short run can weight as if it recurred. None was run in full.
+
+## With real processes
+
+    GOMAXPROCS=4 septet-fleet sites --setup-time 5s --round-trip 70ms --relays 9 --fault pause --fault-after 3s --relay-fault pause --faulty-relays 1 -- --instances 31000 --rate 1550 --hosts 3000
+
+630d67a8 against the same with these changes, alternating on a 32-core AMD EPYC VM, without lookups or other requests. The healthy runs last 8 s, and include the start of the load.
+
+| Case | Before, p99 | After, p99 | Before, p99.9 | After, p99.9 |
+|---|---|---|---|---|
+| Healthy | 266, 241, 264 | 294, 235, 249 | 312, 289, 342 | 369, 310, 317 |
+| Two leaders and a relay paused | 562, 575, 570 | 363, 375, 369 | 709, 730, 726 | 503, 512, 528 |
+
+The runs of 100,000 hosts with these changes had replicas whose machines withheld 38 to 57% of their time. They gave 331 to 352 ms healthy and 1,002 ms paused, and do not compare with the earlier ones.
+With three copies in place of five, a request has fewer ways around a slow entry replica; that cost was not measured.
+In their burst, hosts sent 0.5 million hedges where they had sent 3.9 million, since a relay now states how long its backlog takes.
+
 ## Options that lost
 
 All on paper.
@@ -60,3 +78,8 @@ All on paper.
 
 Two leaders that stall in turn cost 230 ms until the first complaints, 190 ms for the second leader, and 330 ms until the receipts. Each is near what its message delays and margins allow.
 A run of 20 s with that fault therefore misses 400 ms. The wait for the acknowledgements of bundles is another 35 ms of it.
+
+The healthy p99 of real processes is 70 to 130 ms above their median, against 35 in the simulator. That tail is not decomposed. The first suspect is signer selection, in which one timeout outweighs a region's distance for minutes.
+
+Two tests of syncs allow two hedges at the start of a load, and three connections at a saturated cluster. They allowed none and one while replicas declined hedges, which let
+[a liar hold its hosts](bugs/names/liar-holds-hosts-under-load.md). A resolver alone cannot tell the first slow reply from a liar's, so they stay.
