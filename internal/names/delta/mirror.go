@@ -254,10 +254,11 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	if !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < PageSize {
 		return nil, fmt.Errorf("page adds fewer than %d keys after %x", PageSize, *last)
 	}
-	if len(versions) > 0 && hasNetCost(m.Trie, next.Trie, editor.supersededCost-maxExcessCost) {
-		for _, version := range versions {
-			onStep(version)
-		}
+	if !hasNetCost(m.Trie, next.Trie, editor.supersededCost-maxExcessCost) {
+		return m.Apply(steps, page, root, nil) // One commit copies no leaf that the steps have restored.
+	}
+	for _, version := range versions {
+		onStep(version)
 	}
 	return next, nil
 }

@@ -142,3 +142,27 @@ func TestStepsWhoseChangesCancelGiveNoVersions(t *testing.T) {
 		}
 	}
 }
+
+// A relay also retains the result of each update, so copies of unchanged leaves would cost it a whole trie for each.
+func TestUpdateWithoutNetChangesRetainsNoNewNode(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 6))
+	base := changeNames(random, trie.Trie{}, 1<<20, 5000)
+	allLeaves, noLeaves := ListChanges(trie.Trie{}, base), ListChanges(base, trie.Trie{})
+	for name, steps := range map[string][]*Changes{
+		"equal values":              {&allLeaves},
+		"equal values in two steps": {&allLeaves, {}},
+		"deleted and set in a step": {{noLeaves.Deleted, allLeaves.Values, allLeaves.SetCount}},
+		"deleted and set again":     {&noLeaves, &allLeaves},
+	} {
+		var retained []trie.Trie
+		next, err := (&Mirror{Trie: base, IsComplete: true}).Apply(steps, nil, base.Root(), func(version trie.Trie) { retained = append(retained, version) })
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		for index, version := range append(retained, next.Trie) {
+			if !version.RootNode().IsSame(base.RootNode()) {
+				t.Errorf("%s: version %d has nodes of its own, expected those of the base", name, index)
+			}
+		}
+	}
+}

@@ -35,7 +35,7 @@ func compareUpdates(a, b sortedUpdate) int {
 const minTaskUpdates, maxTaskCount = 512, 16
 
 // Apply returns t with the updates, whose keys must be distinct. It neither modifies nor retains them.
-// Each changed node is copied and hashed once, on several goroutines if there are many updates.
+// Each changed node is copied and hashed once, on several goroutines if there are many updates. An update that changes nothing copies no node.
 func (t Trie) Apply(updates []Update) Trie {
 	if len(updates) == 0 {
 		return t
@@ -93,6 +93,9 @@ func (m *merger) mergeUpdates(n node, updates []sortedUpdate, isPrefetched bool)
 		if first.Value == nil {
 			return node{}, 0
 		}
+		if !n.isNil() && bytes.Equal(n.getValue(), first.Value) {
+			return n, 0
+		}
 		leaf := m.newLeaf(&first.Key, first.Value)
 		return leaf, m.addNode(leaf.header, 0)
 	}
@@ -128,7 +131,7 @@ func (m *merger) mergeUpdates(n node, updates []sortedUpdate, isPrefetched bool)
 		return right, rightHeight
 	case right.isNil():
 		return left, height
-	case left.ref == oldLeft.ref && right.ref == oldRight.ref: // only absent keys were deleted
+	case left.ref == oldLeft.ref && right.ref == oldRight.ref: // no update has changed a value
 		return n, 0
 	case isReplacement:
 		merged = m.copyInner(n)

@@ -11,3 +11,7 @@ each version for 15 s, and admits five times as many names and 128 MB of values 
 Correct steps that exceed this only cost a resolver from another server a self-contained proof. A limit on steps alone would have dropped the versions of every real burst.
 
 **Test.** `TestStepsWhoseChangesCancelGiveNoVersions` in `internal/names/delta`.
+
+**A second way, found by reading.** The relay also retains the result of each update, and a trie copied a leaf and its path even for an equal value. So a liar could have every result
+hold a copy of 2^19 leaves, by setting their present values or by restoring them in a later step. Since 6d8f1f17 the former also passed the bound on the steps. Now an update with an equal value keeps
+the old leaf, and steps that exceed the bound are applied again in one commit (`TestUpdateWithoutNetChangesRetainsNoNewNode`).
