@@ -54,7 +54,7 @@ func (p *process) serveDatagrams(address net.Addr) *datagramService {
 // answerProbe returns nil unless payload is a load probe or a dial probe.
 func (s *datagramService) answerProbe(payload []byte, sender net.Addr) []byte {
 	if !s.isNodeOpen.Load() {
-		return protocol.AnswerLoadProbe(payload, protocol.LoadUnavailable)
+		return protocol.AnswerProbeWhileStarting(payload)
 	}
 	if answer := protocol.AnswerLoadProbe(payload, s.node.GetLoad()); answer != nil {
 		return answer
@@ -115,7 +115,10 @@ func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.Heartbeat
 		for _, message := range received[:max(count, 0)] {
 			payload, answer := message.Buffers[0][:message.N], ipv4.Message{Addr: message.Addr, OOB: slices.Clone(message.OOB[:message.NN])}
 			if column := heartbeat.ParseDatagram(payload); column != nil {
-				queue <- queuedColumn{column, answer}
+				select {
+				case queue <- queuedColumn{column, answer}:
+				default: // A wait would leave the probes unanswered, and their hosts would dial.
+				}
 			} else if load := answerProbe(payload, message.Addr); load != nil {
 				answer.Buffers = [][]byte{load}
 				answers = append(answers, answer)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,19 +51,36 @@ func TestSocketIsReadWhileRowsWaitForTheLoop(t *testing.T) {
 	socket := testutil.Must(listenForDatagrams(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	t.Cleanup(func() { _ = socket.Close() })
 	waiting := make(chan struct{})
+	signalWaiting := sync.OnceFunc(func() { close(waiting) })
 	go answerDatagrams(socket, func([]protocol.HeartbeatRow) []protocol.HeartbeatAck {
-		close(waiting)
+		signalWaiting()
 		<-t.Context().Done()
 		return nil
 	}, func(payload []byte, _ net.Addr) []byte { return protocol.AnswerLoadProbe(payload, protocol.LoadHeavy) })
 	conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", socket.LocalAddr().String()))
 	t.Cleanup(func() { _ = conn.Close() })
 	testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
-	testutil.Must(conn.Write(wire.Marshal(&heartbeat.Column{Rows: []protocol.HeartbeatRow{{1}}})))
+	column, answer := wire.Marshal(&heartbeat.Column{Rows: []protocol.HeartbeatRow{{1}}}), make([]byte, heartbeat.MaxDatagramLength)
+	testutil.Must(conn.Write(column))
 	<-waiting
-	testutil.Must(conn.Write(protocol.EncodeLoadProbe(9)))
-	answer := make([]byte, heartbeat.MaxDatagramLength)
-	if load, isValid := protocol.ParseLoadAnswer(answer[:testutil.Must(conn.Read(answer))], 9); !isValid || load != protocol.LoadHeavy {
-		t.Errorf("the load is %d with validity %t, expected %d", load, isValid, protocol.LoadHeavy)
+	const columnsPerProbe = 64 // They fit in the kernel's buffer.
+	for sentCount := 0; sentCount <= maxQueuedColumns+columnsPerProbe; sentCount += columnsPerProbe {
+		for range columnsPerProbe {
+			testutil.Must(conn.Write(column))
+		}
+		testutil.Must(conn.Write(protocol.EncodeLoadProbe(9)))
+		length, err := conn.Read(answer)
+		if load, isValid := protocol.ParseLoadAnswer(answer[:length], 9); !isValid || load != protocol.LoadHeavy {
+			t.Fatalf("after %d columns the load is %d with error %v, expected %d", sentCount, load, err, protocol.LoadHeavy)
+		}
+	}
+}
+
+// A host dials a replica that does not answer its dial probe.
+func TestStartingReplicaAnswersBothProbes(t *testing.T) {
+	for _, probe := range [][]byte{protocol.EncodeLoadProbe(9), protocol.EncodeDialProbe(9)} {
+		if load, isValid := protocol.ParseLoadAnswer(new(datagramService).answerProbe(probe, nil), 9); !isValid || load != protocol.LoadUnavailable {
+			t.Errorf("probe %q gets the load %d with validity %t, expected %d", probe[:4], load, isValid, protocol.LoadUnavailable)
+		}
 	}
 }

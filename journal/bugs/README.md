@@ -422,6 +422,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A slow round of a relay made all its hosts evict their names](names/slow-round-evicts-names.md)
 - [A stale answer returns to an inherited record](names/stale-answer-returns-to-inherited-record.md)
 - [A stale DNS query waited for a sync that had timed out](names/stale-lookup-waits-for-timed-out-sync.md)
+- [A starting or busy replica left dial probes unanswered](names/unanswered-dial-probes.md)
 - [A new stale watch aborted every sync that took over 3 s](names/watches-stale-watch-aborts-slow-syncs.md)
 - [Stale watches got ErrNotFresh when the quorum returned](names/watches-stale-watch-refused-after-outage.md)
 

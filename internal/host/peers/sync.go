@@ -58,7 +58,10 @@ const (
 	declineDuration = 8 * time.Second
 )
 
-var errDialDeclined = protocol.RefuseFor(declineDuration, schema.Overloaded, "replica takes no further host that has relays")
+var (
+	errDialDeclined    = protocol.RefuseFor(declineDuration, schema.Overloaded, "replica takes no further host that has relays")
+	errReplicaStarting = protocol.RefuseFor(time.Second, schema.Unavailable, "replica is starting")
+)
 
 // askForDial calls done, after it has returned, with nil unless the replica declines a connection for syncs. A liar can decline only its own.
 func (p *Peer) askForDial(done func(error)) {
@@ -71,7 +74,10 @@ func (p *Peer) askForDial(done func(error)) {
 	var err error
 	scope.OnCancel(func() { done(cmp.Or(e.Lifetime.Err(), err)) })
 	p.set.config.Network.SendDatagram(scope, p.address, protocol.EncodeDialProbe(nonce), func(answer []byte) {
-		if load, isValid := protocol.ParseLoadAnswer(answer, nonce); isValid && load == protocol.LoadHeavy {
+		switch load, isValid := protocol.ParseLoadAnswer(answer, nonce); {
+		case isValid && load == protocol.LoadUnavailable:
+			err = errReplicaStarting
+		case isValid && load == protocol.LoadHeavy:
 			err, p.declinedUntil = errDialDeclined, e.Now()+backoff.Draw(e.Random, declineDuration, 2*declineDuration)
 		}
 		scope.Close()

@@ -10,7 +10,7 @@ import (
 const (
 	loadProbePrefix = "load"
 	loadNonceLength = 8
-	// A dial probe has dialProbePrefix instead. It asks for a connection for syncs, which the answer LoadHeavy declines.
+	// A dial probe has dialProbePrefix instead. It asks for a connection for syncs, which only the answer LoadLight grants.
 	dialProbePrefix = "dial"
 )
 
@@ -50,6 +50,14 @@ func AnswerDialProbe(payload []byte, grantDial func() bool) []byte {
 		}
 		return LoadHeavy
 	})
+}
+
+// AnswerProbeWhileStarting answers either probe with LoadUnavailable, and returns nil for any other payload.
+func AnswerProbeWhileStarting(payload []byte) []byte {
+	if answer := AnswerLoadProbe(payload, LoadUnavailable); answer != nil {
+		return answer
+	}
+	return answerProbe(payload, dialProbePrefix, func() Load { return LoadUnavailable })
 }
 
 func answerProbe(payload []byte, prefix string, getLoad func() Load) []byte {

@@ -37,6 +37,9 @@ func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload 
 // answerDatagram returns no answer or one. The rows pass through a session of key, so that a liar's behaviours apply.
 func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte {
 	p.chargeMessage(len(payload))
+	if answer := protocol.AnswerProbeWhileStarting(payload); answer != nil && p.replica.ClaimsToStart {
+		return [][]byte{answer}
+	}
 	if answer := protocol.AnswerLoadProbe(payload, cmp.Or(p.replica.ClaimedLoad, p.node.GetLoad())); answer != nil {
 		return [][]byte{answer}
 	}

@@ -148,3 +148,26 @@ func TestSyncsDialNoReplicaThatDeclines(t *testing.T) {
 		})
 	}
 }
+
+func TestSyncsDialAReplicaOnlyOnceItHasStarted(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 0, 1)
+	require(t, workload.Drain(time.Minute))
+	for _, replica := range cluster.Replicas {
+		replica.ClaimsToStart = true
+	}
+	for _, r := range cluster.Relays {
+		r.FilterReply = func(call, reply protocol.Message) protocol.Message {
+			if isMessage[*protocol.Sync](call) {
+				return nil
+			}
+			return reply
+		}
+	}
+	if require(t, cluster.RunFor(20*time.Second)); workload.ReplicaDialCount > 0 {
+		t.Errorf("the host has dialled starting replicas %d times, expected 0", workload.ReplicaDialCount)
+	}
+	for _, replica := range cluster.Replicas {
+		replica.ClaimsToStart = false
+	}
+	require(t, cluster.RunUntil(time.Minute, "the resolver is fresh", func() bool { return workload.resolver.Status().TTL > 0 }))
+}

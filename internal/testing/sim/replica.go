@@ -26,6 +26,8 @@ const maxWorkDuration = time.Millisecond
 type Replica struct {
 	// ClaimedLoad, unless zero, replaces its answer to load probes.
 	ClaimedLoad protocol.Load
+	// ClaimsToStart makes it answer probes as it does while it loads its state.
+	ClaimsToStart bool
 	// Member describes it as it was initialized. The ID is zero.
 	schema.Member
 	Machine
