@@ -37,7 +37,23 @@ A correct server's offsets do not depend on who owns a leaf, so the load stays e
 | Offsets and the array | 100, 110, 118 | 610, 688, 805 | 18,251 |
 
 Two changes in the server followed. A worker reset its encoder's index after each batch, and a round of 200 syncs was five batches (6d8886ef). A relay's resolvers now refresh in the cohorts of 100 ms that
-replicas already had, so their requests arrive together and those of a round have one base (079eb0c6).
+replicas already had, so their requests arrive together and those of a round have one base (079eb0c6). They were timed only together, with
+`septet-fleet large --hosts 2100 --instances 80000 --resolvers 2000 --dedicated-relay --duration 8s churn`, and **gained nothing measurable**: 2,695, 3,071 and 3,086 hosts per core before, and 2,933, 2,964 and 3,082 after.
+At that size the encoder is only 18% of the relay. They stay because every run at the full size below had them, and their own effect there is not known.
+
+## At the full size
+
+One run each on separate machines, with 1,000,000 instances at peak churn. Those VMs lost about half of their time to other tenants.
+
+| | Before | With offsets and both server changes |
+|---|---|---|
+| 4,000 resolvers on one relay of two threads: hosts per core | 2,704 | 2,873 and 2,799 |
+| Their p99 of a name change | 1,736 ms | 1,308 and 1,350 ms |
+| 100,000 resolvers on 48 relays, which also carry all requests and heartbeats: cores | 63, or 1,580 hosts each | 48, or 2,100 hosts each |
+| What those relays send | 1.8 GB/s | 1.65 GB/s |
+| The encoder, in 20 s of one of them | 18.0 s | 12.4 s |
+
+The generator lagged in both runs with 100,000 resolvers, so they give no valid latency.
 
 ## Wrong guesses
 
@@ -49,4 +65,6 @@ replicas already had, so their requests arrive together and those of a round hav
 - Most of a delta is the hashes beside the paths to 100 services, about log2 of the changed subtrees over 100 for each. If a service's sections for datacenters shared its key prefix, half as many subtrees would change, which by
   calculation saves 3 kB. That needs a new layout of the trie.
 - A resolver copies the block of each changed service, about 350 kB a sync, although most of a block now stays. That costs a real host 0.03% of a core, and matters only to the load generator.
-- A reply of over 16 kB takes two system calls.
+- A reply of over 16 kB takes two system calls, and is copied four times before TLS gets it. Writes are 10% of a relay, and the copies 5%.
+- On those VMs the nodes within services are still a third of a relay, mostly as cache misses. The array was timed only on an idle machine, so it may gain there.
+- A sync that changes its selection does not use the encoder's index at all. That is a fifth of the encoder in the generator's load.

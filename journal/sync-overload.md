@@ -49,6 +49,9 @@ sync, but only after its handshake. A replica had 16,000 sockets and 70,000 pack
 A replica grants 300 source addresses a second, until 2,048 hosts sync with it. A host waits 200 ms for the answer and otherwise dials, so a fleet without UDP has no such bound. One that is declined asks again after 8 to 16 s, and its attempts at the relays go on.
 Whoever can forge 300 source addresses a second can use up the grants, which matters only while a host's relays fail too.
 
+The same run then did not collapse: a replica had at most 1,709 sockets, and the log kept its rate. The first churn after all caches had filled at once still refused 3.5% of 42 million lookups, the second 0.004%, and the one with faults 24 lookups.
+About eight of the 48 machines of hosts were saturated throughout, and the 48 real agents refused none. So the cause of the 3.5% is probably the generator, but that is not shown. A cold fill of all caches took 21 s, in which hedges and abandoned syncs are built too.
+
 ## Options that lost
 
 | Option | Why |
