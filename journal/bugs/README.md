@@ -364,6 +364,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [After a recovery with a loss, one call committed twice](client/outcomes-loss-repeats-committed-call.md)
 - [Relays that replayed old heads made every request expire](client/relays-old-heads-expire-requests.md)
 - [Relays that served a host's other requests held one beyond the bound](client/relays-withhold-one-request.md)
+- [A slow refusal sent a request to more than three overloaded replicas](client/slow-refusal-duplicates-request.md)
 - [The agent held back a renewed certificate while the written one expired](client/renewal-withheld-past-expiry.md)
 - [`request submit` reports no quorum for an operator's request that is valid for over an hour](client/request-operator-validity-no-quorum.md)
 - [After a partition a new call failed at once with an unknown outcome](client/requests-call-fails-after-partition.md)

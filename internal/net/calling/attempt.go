@@ -136,7 +136,7 @@ func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
 		a.call.caller.recordFailure(a.replica, err, a.IsOptional, a.call.IsRedundant)
 	}
 	a.call.recordFailure(a, member, err)
-	if isFirstDecline && a.isCallOverdue(err) {
+	if isFirstDecline && a.isCallOverdue(err) && a.call.mayDuplicate() {
 		a.call.startAttempt(a.replica, false)
 	}
 	a.call.requeueIfNeeded()
@@ -146,6 +146,14 @@ func (a *Attempt[K]) Finish(member schema.MemberID, err error) {
 func (a *Attempt[K]) isDeclinedBy(err error) bool {
 	refusal := getRefusal(err)
 	return a.IsOptional && refusal != nil && refusal.Code == schema.Overloaded
+}
+
+// mayDuplicate reports whether at most f replicas await their retry time or hold a required attempt of the call. One of f+1 is correct.
+func (c *Call[K]) mayDuplicate() bool {
+	return c.caller.countReplicas(func(r *replicaState[K]) bool {
+		attempt := c.findAttempt(r)
+		return c.caller.getNow() < r.retryAt || attempt != nil && !attempt.IsOptional
+	}) <= c.caller.maxFaulty
 }
 
 // isCallOverdue reports whether the declining replica, loaded as it is, would have done far better than

@@ -2,6 +2,7 @@ package calling_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -106,6 +107,22 @@ func TestLiarsDoNotHoldARequestUnderALastingBacklog(t *testing.T) {
 		}
 		f.requireResults(1+laterRequestCount, 8*time.Second-f.Now())
 		f.expectEqual("dial count", f.sumCounts().dialCount, 3)
+	}
+}
+
+// A slow refusal makes the call look overdue to each replica that declines it.
+func TestSlowRefusalsOfAnOverloadStopAtThreeReplicas(t *testing.T) {
+	for seed := range uint64(300) {
+		f, random := newSeededFixture(t, seed), rand.New(rand.NewPCG(seed, 1))
+		for _, r := range f.replicas {
+			r.state = calling.Connected
+		}
+		setBehaviour(f.replicas, func(f *fixture, a *attempt) {
+			f.After(time.Duration(max(random.IntN(1800)-1200, 0))*time.Millisecond, func() { refuseWith(schema.Overloaded, time.Minute)(f, a) })
+		})
+		f.startRequests(1)
+		f.RunFor(2 * time.Second)
+		f.expectBetween("required attempt count", f.sumCounts().requiredCount, 1, 3)
 	}
 }
 
