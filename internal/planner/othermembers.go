@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -25,58 +26,95 @@ func (s *survey) selectPromiseHolders(plan *schema.RecoveryPlan) (refusing, acce
 	return refusing, accepting
 }
 
-// selectOtherMembers adds promised members to plan and to s until a quorum accepts plan. A list may be a liar's, so it
-// adds none if the others are a quorum, and prefers those that most participants report.
-func (p *Planner) selectOtherMembers(s *survey, plan *schema.RecoveryPlan) *Error {
+// selectOtherMembers adds the fewest promised lists with which a quorum accepts plan, to plan and to s. A list may be
+// a liar's, and name replicas that never sign. So it returns a warning for each that at most f participants need.
+func (p *Planner) selectOtherMembers(s *survey, plan *schema.RecoveryPlan) (warnings []string, err *Error) {
 	if err := s.checkParticipants(); err != nil {
-		return err
+		return nil, err
 	}
-	for {
-		refusing, accepting := s.selectPromiseHolders(plan)
-		if s.isQuorum(accepting) {
-			return nil
-		}
-		var extensions []extension
-		for _, member := range refusing {
-			if extended, isValid := s.extendPlan(plan, member.status); isValid {
-				extensions = append(extensions, extended)
+	if _, accepting := s.selectPromiseHolders(plan); s.isQuorum(accepting) {
+		return nil, nil
+	}
+	extensions := s.listExtensions(plan)
+	refusing := slices.MinFunc(extensions, compareRefusalCounts).refusing
+	extensions = slices.DeleteFunc(extensions, func(e extension) bool {
+		return !s.isQuorum(e.accepting) || !e.survey.isQuorum(slices.Concat(e.accepting, e.survey.selectMembers((*member).isMissing)))
+	})
+	if len(extensions) == 0 {
+		return nil, newError(Implausible, refusing, "%s claim to have signed recoveries with other members that no plan can list, and the others are no quorum; "+
+			"start every member, and --abandon fewer", formatNames(refusing))
+	}
+	for _, e := range extensions {
+		p.addMemberAddresses(slices.Concat(e.plan.OtherMembers...))
+	}
+	slices.SortStableFunc(extensions, func(a, b extension) int {
+		return cmp.Or(cmp.Compare(len(a.plan.OtherMembers), len(b.plan.OtherMembers)), compareRefusalCounts(a, b))
+	})
+	index := slices.IndexFunc(extensions, func(e extension) bool { return e.survey.isQuorum(e.accepting) })
+	if index < 0 {
+		holders, _ := s.selectPromiseHolders(plan)
+		missing := extensions[0].survey.selectMembers((*member).isMissing)
+		return nil, newError(Unreachable, missing, "%s have signed a recovery with other members, of which a quorum must sign too; start %s", formatNames(holders), formatNames(missing))
+	}
+	warnings = s.explainUnconfirmedLists(&extensions[index])
+	*s, *plan = extensions[index].survey, extensions[index].plan
+	return warnings, nil
+}
+
+// An extension is a plan with OtherMembers, its survey, and the result of selectPromiseHolders.
+type extension struct {
+	plan                schema.RecoveryPlan
+	survey              survey
+	refusing, accepting []*member
+}
+
+func compareRefusalCounts(a, b extension) int { return cmp.Compare(len(a.refusing), len(b.refusing)) }
+
+// listExtensions returns an extension for each set of valid reported lists that plan can hold, the empty set included.
+func (s *survey) listExtensions(plan *schema.RecoveryPlan) []extension {
+	var reported []schema.MemberList
+	extensions := []extension{s.extendPlan(plan, nil)}
+	for _, participant := range s.listParticipants() {
+		for _, members := range s.listMissingMembers(plan, participant.status) {
+			isRepeated := slices.ContainsFunc(reported, func(other schema.MemberList) bool { return slices.Equal(other, members) })
+			if isRepeated || (&schema.Membership{Members: members}).ValidateAfter(s.chain.Latest()) != nil {
+				continue
+			}
+			reported = append(reported, members)
+			for _, e := range extensions {
+				if len(e.plan.OtherMembers) < schema.MaxOtherMemberLists {
+					extensions = append(extensions, s.extendPlan(plan, append(slices.Clip(e.plan.OtherMembers), members)))
+				}
 			}
 		}
-		slices.SortStableFunc(extensions, func(a, b extension) int { return cmp.Compare(a.refusalCount, b.refusalCount) })
-		if len(extensions) == 0 {
-			return newError(Implausible, refusing, "%s claim to have signed recoveries with other members that no plan can list, and the others are no quorum; "+
-				"start every member", formatNames(refusing))
-		}
-		selected := extensions[max(0, slices.IndexFunc(extensions, func(e extension) bool { return e.survey.checkParticipants() == nil }))]
-		for _, members := range selected.plan.OtherMembers {
-			p.addMemberAddresses(members)
-		}
-		if *s, *plan = selected.survey, selected.plan; !s.isQuorum(s.listParticipants()) {
-			missing := s.selectMembers((*member).isMissing)
-			return newError(Unreachable, missing, "%s have signed a recovery with other members, of which a quorum must sign too; start %s", formatNames(refusing), formatNames(missing))
-		}
 	}
+	return extensions
 }
 
-// An extension is a plan with further OtherMembers, and its survey.
-type extension struct {
-	plan         schema.RecoveryPlan
-	survey       survey
-	refusalCount int
-}
-
-// extendPlan adds the promised members of status to copies of plan and s.
-func (s *survey) extendPlan(plan *schema.RecoveryPlan, status *protocol.RecoveryStatus) (e extension, isValid bool) {
+// extendPlan adds lists to copies of plan and s.
+func (s *survey) extendPlan(plan *schema.RecoveryPlan, lists []schema.MemberList) (e extension) {
 	e.plan, e.survey = *plan, *s
-	e.plan.OtherMembers = slices.Concat(plan.OtherMembers, s.listMissingMembers(plan, status))
+	e.plan.OtherMembers = lists
 	e.survey.memberships, e.survey.members = slices.Clone(s.memberships), slices.Clone(s.members)
-	for _, membership := range e.plan.ListMemberships()[1+len(plan.OtherMembers):] {
-		if membership.Validate() != nil {
-			return e, false
-		}
+	for _, membership := range e.plan.ListMemberships()[1:] {
 		e.survey.addMembership(membership)
 	}
-	refusing, _ := s.selectPromiseHolders(&e.plan)
-	e.refusalCount = len(refusing)
-	return e, len(e.plan.OtherMembers) <= schema.MaxOtherMemberLists && len(s.listMissingMembers(&e.plan, status)) == 0
+	e.refusing, e.accepting = e.survey.selectPromiseHolders(&e.plan)
+	return e
+}
+
+// explainUnconfirmedLists counts only the participants of s, since a forged list may add any number of others.
+func (s *survey) explainUnconfirmedLists(e *extension) (warnings []string) {
+	for i := range e.plan.OtherMembers {
+		reduced := e.plan
+		reduced.OtherMembers = slices.Delete(slices.Clone(e.plan.OtherMembers), i, i+1)
+		reporters := s.selectParticipants(func(status *protocol.RecoveryStatus) bool {
+			return len(s.listMissingMembers(&reduced, status)) > len(s.listMissingMembers(&e.plan, status))
+		})
+		if len(reporters) <= s.getMaxFaulty() {
+			warnings = append(warnings, fmt.Sprintf("only %s report the members of an earlier plan; if those members do not sign, plan again with %s",
+				formatNames(reporters), s.formatAbandonFlag(reporters)))
+		}
+	}
+	return warnings
 }

@@ -27,7 +27,7 @@ type Options struct {
 	AcceptsLoss, MayReplaceRoot bool
 	// ControlMember, unless empty, names the member whose control record the plan takes on that member's word.
 	ControlMember string
-	// OnWarning, unless nil, gets a consequence of the returned plan that the plan itself does not state.
+	// OnWarning, unless nil, gets each consequence of the returned plan that the plan itself does not state.
 	OnWarning func(string)
 }
 
@@ -39,8 +39,8 @@ type draft struct {
 	claimed *schema.TreeProof
 	// isOptimal is set if every member can sign the request, and none has more to offer.
 	isOptimal bool
-	// warning, unless empty, is for Options.OnWarning.
-	warning string
+	// warnings are for Options.OnWarning.
+	warnings []string
 }
 
 // Plan returns the request for the admins' approvals. It changes nothing at the members, except that they catch up.
@@ -70,8 +70,10 @@ func (p *Planner) Plan(options Options) (*protocol.SignRecovery, error) {
 	if err == nil && last.err != nil {
 		err = last.err
 	}
-	if err == nil && last.warning != "" && options.OnWarning != nil {
-		options.OnWarning(last.warning)
+	if err == nil && options.OnWarning != nil {
+		for _, warning := range last.warnings {
+			options.OnWarning(warning)
+		}
 	}
 	return last.request, err
 }
@@ -101,14 +103,16 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 	}
 	p.addMemberAddresses(plan.Control.Members)
 	s.addMembership(plan.BuildMembership())
-	if d.err = p.selectOtherMembers(s, plan); d.err != nil {
+	if d.warnings, d.err = p.selectOtherMembers(s, plan); d.err != nil {
 		return d
 	}
 	if d.err = cmp.Or(s.selectGeneration(plan, p.network.Now()), s.checkKeptAndControl(plan)); d.err != nil {
 		return d
 	}
 	s.listMembers(plan)
-	d.warning = s.explainUnverifiedEntries(plan.Kept)
+	if warning := s.explainUnverifiedEntries(plan.Kept); warning != "" {
+		d.warnings = append(d.warnings, warning)
+	}
 	if knownSize := p.findKnownSize(plan); s.lacksCompleteLog() || knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
 		if d.claimed != held {
 			d.err = s.explainUnconfirmedTree(d.claimed)
@@ -124,7 +128,7 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 		return d
 	}
 	d.request = &protocol.SignRecovery{Plan: *plan, Kept: *held}
-	d.isOptimal = d.claimed == held && d.warning == "" && len(s.listSigners(plan)) == len(s.selectMembers(func(m *member) bool { return !m.isAbandoned }))
+	d.isOptimal = d.claimed == held && len(d.warnings) == 0 && len(s.listSigners(plan)) == len(s.selectMembers(func(m *member) bool { return !m.isAbandoned }))
 	return d
 }
 

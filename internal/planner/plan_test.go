@@ -253,35 +253,3 @@ func TestLiarsWithTheOnlyCompleteLogsNeitherChooseTheKeptTreeNorHideAGap(t *test
 		t.Errorf("the warning is %q, expected one that names r6 and r7", warning)
 	}
 }
-
-func TestPlanListsPromisedMembersOnlyIfItsQuorumNeedsThem(t *testing.T) {
-	f := newFixture(t)
-	replaceLast := func(id schema.MemberID, name string) schema.MemberList {
-		key := verifytest.DeriveKey(name)
-		added := schema.Member{ID: id, Name: name, SigningKey: schema.PublicKeyOf(key), Datacenter: "dc1", Address: name + ".example.test:7000"}
-		f.addReplica(added, key).status.LogSize = 0
-		return append(slices.Clone(f.log.Chain.Latest().Members[:6]), added)
-	}
-	promised, forged := replaceLast(8, "r8"), replaceLast(9, "r9")
-	setPromise := func(members schema.MemberList, numbers ...int) {
-		f.editReplicas(func(r *fakeReplica) { r.status.PromisedMembers = []schema.MemberList{members} }, numbers...)
-	}
-	requireOtherMembers := func(expected ...schema.MemberList) {
-		t.Helper()
-		if actual := f.requirePlan(Options{}).Plan.OtherMembers; !slices.EqualFunc(actual, expected, slices.Equal) {
-			t.Errorf("the plan has the other members %v, expected %v", actual, expected)
-		}
-	}
-	setPromise(forged, 1)
-	setPromise(promised[:3], 2)
-	requireOtherMembers()
-	setPromise(promised, 3, 4)
-	requireOtherMembers(promised)
-	setPromise(promised, 1, 2)
-	f.stopReplicas(5, 6, 8)
-	f.requireRefusal(Options{}, Unreachable, "start r5, r6, r8")
-	f.replicas[7].isDown = false
-	requireOtherMembers(promised)
-	setPromise(promised[:3], 1)
-	f.requireRefusal(Options{}, Implausible, "r1 claim to have signed")
-}

@@ -53,6 +53,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`group set` gave its services to an operator's hosts from state version 1](recovery/operator-takeover-after-upgrade.md)
 - [A power loss hid the end of a dropped branch](recovery/power-loss-understates-lost-size.md)
 - [A promise of other members could conflict with a later control record](recovery/promised-members-conflict-with-a-later-record.md)
+- [The planner took a forged list of members that its quorum did not need](recovery/planner-takes-a-forged-member-list.md)
 - [`recover` advised flags that could not help](recovery/recover-advises-futile-flags.md)
 - [`recover` reads a receipt from a pipe twice](recovery/recover-reads-piped-receipt-twice.md)
 - [A recovery waits for a clock offset that has been corrected](recovery/recover-waits-for-corrected-clock.md)
