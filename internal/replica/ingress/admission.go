@@ -18,6 +18,9 @@ import (
 const (
 	// maxAdmissionJobs bounds the goroutines that examine arriving requests.
 	maxAdmissionJobs = 2
+	// Unless the load is light, arrivals wait for admissionInterval after a job has taken all earlier ones.
+	// They then share a batch of signature checks and a bundle. See journal/storm-batches.md.
+	admissionInterval = 10 * time.Millisecond
 	// A request is ordered as if it were due when its instance's certificate expires, but within
 	// maxDeadline, so that nothing starves. A new instance is due after newInstanceDeadline.
 	maxDeadline         = time.Minute
@@ -25,7 +28,7 @@ const (
 )
 
 func (f *Frontend) startAdmission() {
-	for f.jobCount < maxAdmissionJobs {
+	for f.jobCount < maxAdmissionJobs && f.isAdmissionDue() {
 		var chunk []*submission
 		for len(chunk) < ordering.VerificationChunk {
 			s := popSubmission(&f.arrivals)
@@ -37,12 +40,30 @@ func (f *Frontend) startAdmission() {
 		if len(chunk) == 0 {
 			return
 		}
-		f.jobCount++
+		if f.jobCount++; f.arrivals.Len() == 0 {
+			f.nextAdmission = f.Scheduler.Now() + admissionInterval
+		}
 		f.examineArrivals(chunk, func() {
 			f.jobCount--
 			f.startAdmission()
 		})
 	}
+}
+
+// isAdmissionDue sets a timer if it reports false.
+func (f *Frontend) isAdmissionDue() bool {
+	delay := f.nextAdmission - f.Scheduler.Now()
+	if delay <= 0 || f.arrivals.Len() == 0 || f.isLoadLight() {
+		return true
+	}
+	if !f.isAdmissionTimerSet {
+		f.isAdmissionTimerSet = true
+		f.Scheduler.After(delay, func() {
+			f.isAdmissionTimerSet = false
+			f.startAdmission()
+		})
+	}
+	return false
 }
 
 // examineArrivals queues the submissions of chunk. It checks at once those whose account or queue depends on the result.

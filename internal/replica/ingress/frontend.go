@@ -78,6 +78,9 @@ type Frontend struct {
 	admitting  sched.DeferredCall
 	jobCount   int
 	signatures state.SignatureCache
+	// nextAdmission is admissionInterval after the last job that emptied arrivals.
+	nextAdmission       time.Duration
+	isAdmissionTimerSet bool
 
 	queue, controlQueue admission.SharedQueue[*submission]
 	forwarding          sched.DeferredCall

@@ -54,3 +54,23 @@ func TestThrottledAccountGetsNoHedgeAndDelaysNoOthers(t *testing.T) {
 		t.Errorf("its own hedge gets %v and another's %v, expected a refusal and none", own, other)
 	}
 }
+
+func TestArrivalsAreCheckedTogetherOnlyUnderLoad(t *testing.T) {
+	for earlierCount, expected := range map[int]int{1: 2, minLightLoad: minLightLoad} {
+		f := newRelayFixture(t)
+		submitRequest := func(index int) {
+			host := fmt.Sprint("host-", index)
+			f.submitRelayed(f.frontend.NewClient(getKey(host)), 1, host, f.signRegister(host, 0))
+		}
+		for index := range earlierCount {
+			submitRequest(index)
+		}
+		f.Clock.RunFor(time.Millisecond)
+		submitRequest(earlierCount)
+		f.Clock.RunFor(time.Millisecond)
+		earlyCount := len(f.forwarded)
+		if f.Clock.RunFor(admissionInterval); earlyCount != expected || len(f.forwarded) != earlierCount+1 {
+			t.Errorf("%d requests were forwarded at once and %d in all, expected %d and %d", earlyCount, len(f.forwarded), expected, earlierCount+1)
+		}
+	}
+}
