@@ -54,6 +54,27 @@ The first, second and fourth together gave 122.8, 89.7 and 80.2 µs in storms, a
 One replica's profile has 1.8 s of request signatures, which is 46 µs for each host. A follower checks them in batches of 64, at 26 µs and 6 for the key's square root. An entry replica checks its own
 and 20,000 hedges as they arrive, nearly one at a time. FROST3 has 0.9 s and its nonces, and the collector 1.0 s.
 
+So a replica whose load is not light now checks its arrivals every 10 ms. They then share a batch of signature checks and a bundle. One run each, in seconds of each replica:
+
+| 160,000 certificates from 40,000 hosts | At once | Every 10 ms |
+|---|---|---|
+| First issuance | 34.9 | 29.6 |
+| Renewal of all | 16.5 | 16.1 |
+
+## Distant regions
+
+A million renewals with two faulty replicas ran level at 21,000 a second with processors to spare, in 57 s where the goal is 45. The window counted three round trips as distance, but a backlog takes about six,
+and an answer that seems late shrinks it. `septet-fleet large --hosts 1000 --instances 300000 --relays 0 --round-trip 70ms faulty-burst`, one run each:
+
+| | Seconds | Processor seconds of each replica |
+|---|---|---|
+| Before | 14.0 | 19.2 |
+| **Six round trips** | 13.0 | 17.2 |
+| That, and 8,192 unanswered requests for 4,096 | 13.1 | 16.0 |
+| That, and twice the share of unexecuted ones | 12.7 | 16.3 |
+
+With sites 20 ms apart the window is now a tenth longer in time, which costs an [overload](overload.md) a little. That was not measured.
+
 ## Signing at a steady rate
 
 In peak churn a replica coordinated 19,600 signatures where its share of the certificates was 4,400: each replica that holds a hedge signs too. So the count is the problem, more than the arithmetic.
@@ -66,9 +87,14 @@ Least of 30 short runs of `frost.BenchmarkStep`, three times in turn, in µs for
 
 Signers could also publish 2^128 times their binding point, which would halve the doublings of each group commitment. That is another scheme than FROST3, without its proof, so it was not built.
 
+## Result
+
+With the other changes of the day, two storms took 4.09 and 3.77 s, at 67.9 and 57.4 µs for each certificate and replica. The second had a profile: the event loop 7.8 µs, nonces 7.4, request checks 7.4,
+openings and shares 6.8, system calls 3.4 and the collector 0.9. At 270 requests a second, p99 was 21 ms on loopback, 68 with sites 20 ms apart and 101 with ten hostile hosts, in one run of 8 s each.
+
 ## Open
 
-- Check a relay's arrivals in larger batches, and do not check a hedge that will be declined.
+- At 70 ms the next limit is probably `WindowRequests`, 2,048 unexecuted requests for each replica. It also bounds a liar's waste, so raising it changes the protocol. It was not tried.
 - One origin signature of a head for all members. Each now signs its own, which is a third of the signatures in churn.
 - The event loop still verifies votes and cosignatures, and expands and hashes each proposal.
 - SHA-512 in four lanes of AVX2 would save about 1.4 µs for each certificate.

@@ -248,7 +248,7 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 			f.rsaBacklog.release(s.rsaPayer, 1)
 		} else {
 			f.windowRequests--
-			f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, f.getNetworkTime())
+			f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, backlogNetworkFactor*f.getNetworkTime())
 			f.estimator.observeAnswer(now, s.forwardedAt)
 		}
 		f.forwarding.Request(f.Scheduler, f.fillWindow)

@@ -15,6 +15,8 @@ const (
 	minLightLoad           = 64
 	lightRequestsPerSecond = 4000
 	roundTripsPerRequest   = 3
+	// A backlog takes about twice as many round trips, for its bundles and for the second round of its signatures.
+	backlogNetworkFactor = 2
 	// Beside many accounts with few requests, those with backlogs share this fraction of that rate.
 	bulkTransitDivisor = 2
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
