@@ -249,7 +249,7 @@ func TestHeartbeatsFollowTheRotationOfTheHostKey(t *testing.T) {
 	f.requireHeard(t, "the next key", true)
 }
 
-// The scan that has a host's next key waits behind other bulk jobs, and no row verifies meanwhile.
+// The scan that has a host's next key is delayed, and no row verifies meanwhile.
 func TestMemberWhoseTrackerIsBehindSuspectsNoProcess(t *testing.T) {
 	f := newFixture()
 	f.isUpdating = true

@@ -15,6 +15,7 @@ import (
 const maxKeysPerJob, maxConcurrentJobs = 128, 8
 
 // A tracker that is maxTrackerLag behind the state may lack a host's rotated key for too long, so that counts as an outage.
+// So the scan, and the derivation for up to maxKeysPerJob new hosts, must not wait behind bulk jobs, which hosts can cause.
 const maxTrackerLag = heartbeat.Timeout / 2
 
 // updating is the part of a Detector that keeps its tracker in step with the state and with the member's key.
@@ -47,7 +48,7 @@ func (d *Detector) updateTracker() {
 	default:
 		var changes []state.IncarnationChange
 		d.isUpdating = true
-		d.config.Scheduler.Go(sched.Bulk, func() { changes = view.ListIncarnationChanges(previous) }, func() {
+		d.config.Scheduler.Go(sched.Urgent, func() { changes = view.ListIncarnationChanges(previous) }, func() {
 			if previous == nil && len(changes) > 0 {
 				d.tracker.restartObservation(d.config.Scheduler.Now())
 			}
@@ -73,8 +74,12 @@ func (d *Detector) continueUpdate() {
 			publicKeys = append(publicKeys, change.HostKey)
 		}
 	}
+	class := sched.Urgent
+	if len(publicKeys) > maxKeysPerJob {
+		class = sched.Bulk
+	}
 	d.isUpdating = true
-	d.deriveKeys(publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
+	d.deriveKeys(class, publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
 		if d.isUpdating = false; keys != nil {
 			for _, change := range d.changes[:count] {
 				d.tracker.applyChange(d.config.Scheduler.Now(), change, keys[change.HostKey])
@@ -96,7 +101,7 @@ func (d *Detector) deriveOutdatedKeys() {
 		publicKeys = append(publicKeys, host.publicKey)
 	}
 	d.isRekeying = true
-	d.deriveKeys(publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
+	d.deriveKeys(sched.Bulk, publicKeys, func(keys map[schema.PublicKey]*heartbeat.Key) {
 		if d.isRekeying = false; keys != nil {
 			for _, host := range hosts {
 				host.key = keys[host.publicKey]
@@ -108,11 +113,11 @@ func (d *Detector) deriveOutdatedKeys() {
 }
 
 // deriveKeys calls done with nil if the signing key has changed meanwhile.
-func (d *Detector) deriveKeys(publicKeys []schema.PublicKey, done func(map[schema.PublicKey]*heartbeat.Key)) {
+func (d *Detector) deriveKeys(class sched.Class, publicKeys []schema.PublicKey, done func(map[schema.PublicKey]*heartbeat.Key)) {
 	keys, deriver, derived := map[schema.PublicKey]*heartbeat.Key{}, d.deriver, make([]*heartbeat.Key, len(publicKeys))
 	pendingCount := max(1, (len(publicKeys)+maxKeysPerJob-1)/maxKeysPerJob)
 	for job := range pendingCount {
-		d.config.Scheduler.Go(sched.Bulk, func() {
+		d.config.Scheduler.Go(class, func() {
 			for position := job * maxKeysPerJob; position < min((job+1)*maxKeysPerJob, len(publicKeys)); position++ {
 				key, _ := deriver.DeriveKey(publicKeys[position]) // an enrolled key is valid
 				derived[position] = &key

@@ -347,3 +347,12 @@ func TestShortLivedProgramsOfTheOnlyHostAreMarked(t *testing.T) {
 		t.Errorf("%d incarnations are live, expected those of the last 10 minutes", liveCount)
 	}
 }
+
+// A tracker that waited behind those jobs would count its lag as an outage, for as long as they last.
+func TestSlowBulkJobsDelayNoMark(t *testing.T) {
+	cluster, agents := bootAgents(t, schema.LatestStateVersion, 3)
+	require(t, cluster.RunFor(10*time.Second))
+	cluster.BulkWorkDuration = 3 * time.Second
+	agents[0].Crash()
+	waitForMembers(t, cluster, withdrawalTimeout, agents[1:]...)
+}

@@ -36,6 +36,9 @@ Counting undated rows instead would let liars replay those of a dead host to a m
 **A fourth, found by reading.** A member whose scan of the state waited 17 s behind other bulk jobs lacked a host's rotated key, and voted against it. A tracker that is 10.5 s behind now
 counts as an outage of that member (`TestMemberWhoseTrackerIsBehindSuspectsNoProcess`). Rows that wait at a member need no such rule: they count from their dates, so a member that is behind hears too few hosts and abstains.
 
+That rule first let slow bulk jobs keep dead hosts: with 1 s for each job in the simulator, no mark came in two minutes, against 18 s without the rule. The scan, and the keys of up to 128 new hosts,
+are now urgent work (`TestSlowBulkJobsDelayNoMark`). More new hosts in each round still wait behind bulk jobs.
+
 **Wrong guess.** Votes of members that lag or shed load. Every marked incarnation was silent at its voters, and correctly so.
 
 **Tests.** `TestRestartedAgentIsNotMarkedWhileItAwaitsAReply` and `TestNewProgramIsNotMarkedAfterALateListing` in `internal/testing/sim` failed before. Two more in `slowstart_test.go` bound the fix.
