@@ -97,16 +97,18 @@ func TestLiarsDoNotHoldARequestUnderALastingBacklog(t *testing.T) {
 		f.startRequests(1)
 		f.RunFor(time.Second)
 		f.replicas[0].behaviour = serveAfter(0)
+		expectedDialCount := 3
 		for number := range laterRequestCount {
-			if f.resultCount > number { // The held request has exposed a liar, which a further request would replace.
-				laterRequestCount = number
-				break
+			if f.resultCount > number { // The held request has exposed a liar, which a further request replaces.
+				expectedDialCount = 4
+			} else {
+				f.expectEqual("dial count while the request is held", f.sumCounts().dialCount, 3)
 			}
 			f.startRequests(1)
 			f.RunFor(500 * time.Millisecond)
 		}
 		f.requireResults(1+laterRequestCount, 8*time.Second-f.Now())
-		f.expectEqual("dial count", f.sumCounts().dialCount, 3)
+		f.expectEqual("dial count", f.sumCounts().dialCount, expectedDialCount)
 	}
 }
 
