@@ -19,7 +19,7 @@ func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload 
 		}
 	}
 	for _, replica := range cluster.Replicas {
-		if process := replica.process; replica.Address == address && process != nil {
+		if process := replica.process; replica.Address == address && process != nil && !replica.DropsDatagrams {
 			transmit(&client.Machine, &replica.Machine, payload, process, func() {
 				for _, answer := range process.answerDatagram(schema.PublicKeyOf(client.Key), payload) {
 					transmit(&replica.Machine, &client.Machine, answer, p, func() {

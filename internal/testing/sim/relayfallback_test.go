@@ -96,11 +96,7 @@ func TestHostsLeaveTheirRelaysOneByOneUnderAHeavyLoad(t *testing.T) {
 	}
 }
 
-func measureWithheldRenewal(t *testing.T, cluster *Cluster, workload *Workload) time.Duration {
-	t.Helper()
-	require(t, workload.Drain(time.Minute))
-	agent := startBillingAgent(cluster, workload.Key)
-	require(t, agent.WaitUntilRegistered())
+func withholdCertificates(cluster *Cluster) {
 	for _, r := range cluster.Relays {
 		r.FilterReply = func(call, reply protocol.Message) protocol.Message {
 			_, isRequest := call.(*protocol.RelayedSubmit)
@@ -110,6 +106,14 @@ func measureWithheldRenewal(t *testing.T, cluster *Cluster, workload *Workload) 
 			return reply
 		}
 	}
+}
+
+func measureWithheldRenewal(t *testing.T, cluster *Cluster, workload *Workload) time.Duration {
+	t.Helper()
+	require(t, workload.Drain(time.Minute))
+	agent := startBillingAgent(cluster, workload.Key)
+	require(t, agent.WaitUntilRegistered())
+	withholdCertificates(cluster)
 	sched.Every(agent.Scheduler, 10*time.Second, func() {
 		issue := workload.buildIssue("other", 1)
 		agent.Submit(&schema.Register{Name: issue.Name, Address: issue.Address}, []ed25519.PrivateKey{agent.Key}, nil)

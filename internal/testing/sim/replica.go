@@ -28,6 +28,8 @@ type Replica struct {
 	ClaimedLoad protocol.Load
 	// ClaimsToStart makes it answer probes as it does while it loads its state.
 	ClaimsToStart bool
+	// DropsDatagrams makes the network lose the UDP traffic to it.
+	DropsDatagrams bool
 	// Member describes it as it was initialized. The ID is zero.
 	schema.Member
 	Machine
