@@ -29,15 +29,16 @@ No live host was marked, and no host dialled a replica.
 
 ## The full size, on separate machines
 
-Each row is one run of `region-loss` with 100,000 hosts, replicas of 4 threads and relays of 2. The machines had up to 65% steal, and the generator's lag discards the latencies of the first two.
+Each row is one run of `region-loss` with 100,000 hosts, replicas of 4 threads and relays of 2. The machines had up to 65% steal, and the generator's lag discards the latencies of all but the third.
 
 | Commit | Change | p99 | Lookups refused | Last in DNS |
 |---|---|---|---|---|
 | cb02a3fa | 4,096 endpoints a slot | 9,328 ms | 1% | 30.5 s |
 | 07b85622 | 1,536 a slot; a sync's round also waits 2.5 s for attestations | 2,064 ms | 0 | 30.8 s |
 | ef8b9a82 | 1,792 a slot, and the two changes at the relays | 940 ms | 0 | 31.0 s |
+| 92ff53b5 | 2,048 a slot; the leader's machine had 45% steal | 27,246 ms | 2.5% | 40.9 s |
 
-**A slot must take less than the longest spacing.** The leader spaces its proposals by their commit latency, up to 60 ms, so a small fixed budget paces itself on any machine. A budget of 4,096 took
+**A slot must take less than the longest spacing.** The leader spaces its proposals by their commit latency, up to 60 ms, so a small fixed budget paces itself. A budget of 4,096 took
 about twice that, hashing included. All 16 slots of the pipeline then filled, and the entry replicas' windows queued the rest. With 1,536, 99.9% of the requests took under 1 s at a replica.
 An endpoint that stays as it is costs a third of one that changes, so the adoptions of a cold restart keep their rate.
 
@@ -56,6 +57,8 @@ A replica's diff of two versions for the mirrors takes 3.7 s of that. Reading 16
 
 ## Open
 
+- A fixed budget does not suit a slow member of the quorum. In the last run only 8 slots a second committed, the pipeline was full again, and the entry replicas' windows shrank to 60 requests a slot.
+  That run does not separate the larger budget from the slower machine. The leader should choose each slot's budget by its commit latency, above a minimum, and the seal should record it.
 - An endpoint still costs a replica and each relay two or three paths of the name trie. Only a filter in the resolvers removes that from the 30 s.
 - The return of a region has run only in the simulator: one request for each process, and about one dial for every second host. A cut-off host dials the unreachable members 25 times a minute, and the dials that are pending at the return complete together.
   The generator's hosts would first have to notice their marks, which the zeros in their datagrams' answers could tell them.

@@ -41,4 +41,6 @@ are now urgent work (`TestSlowBulkJobsDelayNoMark`). More new hosts in each roun
 
 **Wrong guess.** Votes of members that lag or shed load. Every marked incarnation was silent at its voters, and correctly so.
 
+**Afterwards.** The original phases marked no live host at `SCALE=20`, at a load average of 60 to 140. At `SCALE=5` and a load average of up to 190 they marked none before my time limit ended the run in its cold restart.
+
 **Tests.** `TestRestartedAgentIsNotMarkedWhileItAwaitsAReply` and `TestNewProgramIsNotMarkedAfterALateListing` in `internal/testing/sim` failed before. Two more in `slowstart_test.go` bound the fix.
