@@ -90,6 +90,19 @@ A member promises the members of every plan, even if they are those of the ended
 Only sets of IDs matter. Quorums of the same IDs share a correct key directory, whichever keys it has used.
 The planner takes the fewest reported lists that give a quorum, since a liar can report any. Its first version added one member's lists at a time, and [took a liar's](bugs/recovery/planner-takes-a-forged-member-list.md).
 
+## Attacks on real processes
+
+A second reader ran these with `septet recover`, three deleted data directories and two `septet-fleet liar` processes. None lost an entry without the admins' signature, and each audit of the recovered log passed.
+
+| Execution | Result |
+|---|---|
+| Under load, the loss follows a key rotation or a replacement. Two members sign one plan, and it is then submitted together with a second. The liars have each of the five recovery behaviours. | Exactly one submission succeeds, and every member's log has every receipt. |
+| Only r4 and r5 of the correct members have executed the boundary of a rotation, and the liars deny it. | The command requires `--accept-loss` for those two entries. |
+| A rotation and a certificate commit without r4 and r5, and the liars deny both. | Without `--accept-loss` the command refuses, also if it abandons the liars or two learners. With it, the plan names the lost entries, and the certificate fails verification. |
+| A withheld link with a key rotation reaches only that member, after a second plan without it has its signatures. | The member returns to its first key, and erases it later. |
+
+These were single runs, and are not in the test suite. Only the simulator has run a withheld link that changes the set of members. Its control record needs a resharing that is decided and not committed, which these runs could not time.
+
 ## Rejected
 
 - **No padding.** A generation in every serial number and sequence number would affect up to 176 size comparisons, and padding caused none of these bugs.
