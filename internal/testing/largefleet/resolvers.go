@@ -16,7 +16,9 @@ const (
 	// popularityExponent skews the services that hosts depend on, and each host's use of them. Large services are the most popular.
 	popularityExponent = 1.1
 	// lookupRate is that of one host: 2,000,000 a second in a fleet of 100,000.
-	lookupRate    = 20
+	lookupRate = 20
+	// cacheFillRate paces the set-up, in which each resolver downloads about 100 kB. A cold restart is not paced.
+	cacheFillRate = 5000
 	lookupTick    = 10 * time.Millisecond
 	lookupTimeout = 5 * time.Second
 	// A host watches an instance from observationLead before its start. Each has one watch in observationInterval.
@@ -63,9 +65,14 @@ func (s *shard) addResolver(h *simulatedHost) {
 	}
 }
 
+// fillCaches starts cacheFillRate resolvers a second in the whole fleet.
 func (s *shard) fillCaches() {
 	for _, h := range s.resolvers.hosts {
-		s.fillCache(h)
+		finish := s.beginOperation()
+		s.loop.After(time.Duration(h.number)*time.Second/cacheFillRate, func() {
+			s.fillCache(h)
+			finish()
+		})
 	}
 }
 
