@@ -121,7 +121,6 @@ on a fleet without it. Cold restarts of up to 3,333 hosts had passed the same ch
 Alone it took 26.9 s, with 0.9 GB and 1,209 sockets on a replica. After `churn,faulty-churn,faulty-burst` it took 31.6 s, with 3.6 GB and 3,357 sockets. The two paused replicas
 then restarted 96,000 entries behind the others. Neither run marked a live host, so the false marks were not reproduced. Nothing between the two commits was meant to fix them.
 
-## Open
+## Later
 
-A valid latency at the full size needs the hosts on a second machine. The question for it: is the p99 of `churn` near the 248 ms that 3,000 hosts give at 1,500 certificates a second?
-The shards would then need their table of receipts over the network, or all on that one machine with the coordinator.
+The full size now runs [on separate machines](large-fleet-on-separate-machines.md), which has every later run. Messages have replaced the mapped file of receipts, and the false marks above are fixed.
