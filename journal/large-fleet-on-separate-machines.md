@@ -64,3 +64,33 @@ unless a row says otherwise. Times are in ms. "Stolen" is the worst share on a r
 | i | 8458514e | `faulty-burst` | 57.1 s, with 88 sockets and 0.5 million hedges | 9% |
 | | 99a005dc | `cold-restart` after a power loss, `churn` | 63.4 s, of which 16.6 s precede the first certificate; 2,069 sockets, 3.3 GB. Then p99 352 | 19%, 46% |
 | j | 21d460e1 | as f: `churn` twice, `faulty-churn`; discarded (lag 1,577, 484, 503) | No collapse: at most 1,709 sockets. Of 41 million lookups 3.5%, 0.004% and 0.0001% are refused. Relays take 47.6 cores, so 2,100 hosts each, and send 1.65 GB/s. p50 273, 225 and 522; p99 12,415, 2,617 and 2,970. About 8 of 48 machines of hosts were saturated | 65% |
+| k | 26fc3a94 | `churn` twice, as d; the second discarded (lag 45) | 2,873 and 2,799 resolvers for each core; change p99 1,308 and 1,350; p99 409 and 522 | 37% |
+| l | 92ff53b5 | `faulty-burst` | 78.3 s, with 549 sockets. The leader took 195 s of processor time, against 139 in run i on another machine | 12% |
+| | | `cold-restart` after a power loss | 68.6 s, of which 11.3 s precede the first certificate; 2,118 sockets, 3.3 GB | 26% |
+| | | `region-loss`, discarded (lag 127) | **Only 400 to 600 requests a second commit during the 20 s of withdrawals.** p99 27,246; 2.5% refused; out of DNS after 40.9 s; one request failed | 45% |
+| m | 78a0a365 | `churn` three times, all discarded (lag 26 to 50) | p50 224 to 250; p99 415, 380 and 537 | 66% |
+| | | `faulty-churn` after each | p50 265 to 300; p99 617, 470 and 1,317; stall at most 204; change p99 at most 1,216 | 25% |
+| | | `replica-restart` (discarded, lag 29), `disk-loss` | serving after 7.8 s and 30.2 s; 2.9 GB | 23% |
+| | | `revocation` | **No result.** The log grew by about 5,950 entries a second, 4% below run a, and then not at all. Some shard still had not reported 130 s after the last event, and I ended the cluster without its log | |
+
+## Answers
+
+1. **H1 is missed.** Valid healthy phases had a p99 of 267 to 352 ms, and faulty ones 470 to 1,317, without the runs with a dedicated relay. The median, 207 to 240 when healthy, is already near the target. Stolen time was present in every run, so these bound the p99 on dedicated machines only from above.
+   H3 and H4 are met at peak churn with 2,000 resolvers.
+2. **H8 and H9 are missed,** at 57 to 78 s and 63 to 69 s. Both finish without a window.
+3. **H6 is missed:** at best 31.0 s and 940 ms, and far worse with one slow member. No live host was found marked. H7's delay and memory were within the target, in run a, which the generator's lag discards; its repetition did not finish. S6's restarts are met.
+4. **H11 is met on one relay that serves only resolvers, and missed by the whole fleet,** whose relays also carry requests and heartbeats. A resolver receives 17 kB/s at peak churn, so 100,000 need 13 Gbit/s.
+5. **Three power losses under load lost no confirmed entry:** each time the log extended the last receipt, and the census was right.
+
+The runs found five faults that one machine had not shown: the catch-up of a replica in a storm (c), the pace of withdrawals (a), late retries after a leader's pause (e), and two fallbacks that brought a whole fleet to the replicas (f, g). The clusters took 317 core-hours.
+
+## Open
+
+- **The unfinished `revocation` of run m is not diagnosed.** One or two starved shards would explain the missing 4%, and some machines of hosts lost half their time. Requests that the product never completes are not excluded.
+  Repeat it, and let it reach the requests' timeout of 4 minutes. The timeline should name the shards that have not reported.
+- Repeat H1, H6 and H8 on machines without stolen time, alternating commits. No two commits above ran on the same machines under the same load, so no difference between rows is a measured gain.
+- In `region-loss` a slow member of the quorum lets withdrawals displace requests (l). The number of endpoints in a slot should follow the slots' delay.
+- A burst levels at about 21,000 a second with a third of the leader's cores idle, at 17 slots a second. Find the stage that bounds a slot's size.
+- A valid latency with 100,000 resolvers needs about twice the cores for hosts, or a warm-up phase and machines of equal speed. The first 20 s after the caches fill are the worst; page faults of the growing heaps are a guess.
+- `faulty-` pauses r1 and r2, so a repetition on one fleet usually misses the leader. Lying replicas and relays, H2 and H10 were not run on separate machines, nor S6's hour of churn.
+- A lost site is paused, not partitioned, so its kernels still acknowledge packets.
