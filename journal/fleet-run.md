@@ -57,7 +57,7 @@ Power loss, slow disks, packet loss, one-way partitions and the replacement of a
 
 ## 1,000 machines at 5b7520b
 
-[docs/performance.md](../docs/performance.md#1000-machines) has the figures. The first release had run the shorter scenario on other machines:
+[figures-before-relays.md](figures-before-relays.md#1000-machines) has the figures. The first release had run the shorter scenario on other machines:
 
 | Step | ef92d7e | 5b7520b |
 |---|---|---|
