@@ -16,7 +16,7 @@ const (
 	// that it rewrites for them. The instance that exhausts it is completed.
 	// An endpoint that leaves or rejoins its service costs statusChangeCost more. The leader spaces its proposals by up to
 	// 60 ms, and one budget must take less, or requests wait for a full pipeline. See journal/region-loss.md.
-	endpointBudget, statusChangeCost = 6144, 2
+	endpointBudget, statusChangeCost = 5376, 2
 	// After registrationsPerTurn, an incarnation goes to the end of the queue, so a large one delays no other.
 	registrationsPerTurn = 256
 	// turnsPerScan elements of the queue are read at once.

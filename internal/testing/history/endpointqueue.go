@@ -10,7 +10,7 @@ import (
 )
 
 // The limits of a slot's work on the queue of adopted and marked incarnations.
-const endpointBudget, statusChangeCost, registrationsPerTurn, turnsPerScan = 6144, 2, 256, 512
+const endpointBudget, statusChangeCost, registrationsPerTurn, turnsPerScan = 5376, 2, 256, 512
 
 // A queuedUpdate is the remaining work for one incarnation. The queue is ordered by position, and then by index.
 type queuedUpdate struct {

@@ -11,7 +11,7 @@ import (
 
 // An idle leader proposes a batch only every 10 s otherwise.
 func TestIdleLeaderProposesUntilTheQueuedEndpointsAreUpdated(t *testing.T) {
-	const instanceCount = 6300 // one batch reads 6,144
+	const instanceCount = 5500 // one batch reads 5,376
 	cluster := newCluster(t)
 	startAll(cluster.Replicas...)
 	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
