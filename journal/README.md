@@ -226,5 +226,6 @@ choice. Entries record what was true when they were written. Current figures are
 - [Comparing with peers, and the agent's memory](peer-benchmarks.md)
 - [Running one scenario on 1,000 machines](fleet-run-tooling.md)
 - [Running the fleet](fleet-run.md)
+- [Figures from before relays carried requests](figures-before-relays.md)
 - [Measurements up to the first release](first-release-measurements.md)
 - [Side by side with the first release](release-comparison.md)

@@ -45,7 +45,7 @@ An endpoint that stays as it is costs a third of one that changes, so the adopti
 **The relays were next.** A third of `Mirror.Apply`, 3.2 of 9.2 s, compared two versions to detect steps that undo each other. It now does so only if keys repeat. And the one worker that verifies receipts
 yielded after each job, which cost it a time slice of each goroutine of the merge: 23 ms for a job of 0.1 ms in `BenchmarkBulkJobsBesideLongWork`, and now 0.38 ms. The budget then rose to 1,792 endpoints.
 
-**Wrong guess:** that 17% more would end the withdrawal sooner than 1,536 had. It ran from 17.5 to 29 s, with slots at the longest spacing and replicas at 3.1 of 4 cores. The budget is now 2,048.
+**Wrong guess:** that 17% more would end the withdrawal sooner than 1,536 had. It ran from 17.5 to 29 s, with slots at the longest spacing and replicas at 3.1 of 4 cores. A budget of 2,048 had one run, with a leader that lost 45% of its time: p99 27 s and 40.9 s. That does not separate the budget from the machine, and 1,792 stays.
 A replica's diff of two versions for the mirrors takes 3.7 s of that. Reading 16 pairs of nodes ahead gained only 19% (11.5 to 9.4 ms for 4,096 changes), and was dropped.
 
 | Option, on paper | Why it lost |
