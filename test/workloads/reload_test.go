@@ -120,7 +120,10 @@ func testAgentReloadsServices(t *testing.T, cluster *harness.Cluster) {
 	bindingKey := []byte(rand.Text() + rand.Text())
 	harness.WriteFile(t, h.getPath("services.d", "binding.key"), base64.RawURLEncoding.EncodeToString(bindingKey))
 	successor := "[[service]]\nname = 'successor'\ninstance = 'a'\nfiles.directory = 'added-tls'\n"
-	h.reloadServiceFile(successor+"acme.key_file = 'binding.key'\n", "endpoint withdrawn")
+	h.reloadServiceFile(successor+"acme.key_file = 'binding.key'\n", "instance released")
+	if log := harness.ReadFile(t, h.agent.LogPath); !strings.Contains(log, `"endpoint withdrawn" instance=added/a`) {
+		t.Errorf("the agent has not withdrawn the endpoint before its release; it has logged %q", log)
+	}
 	h.cluster.RunSeptet("instance", "list", "--service", "added", "--json").Expect(0, `"instances":[]`)
 	waitForAddresses(t, "added.svc")
 	h.waitForAgent("")
