@@ -127,3 +127,8 @@ GOMAXPROCS=4 septet-fleet sites --json --setup-time 4s --rsa-issuer --fault bad-
 - The self-signed anchor under a company's CA, as above.
 - The effect of an RSA flood on the default issuer's latency has no valid timing. `tools/fleet/measure-floors healthy rsa-flood` measures it, on an idle machine.
 - The p99 at 250 a second was not measured again. With two liars all five others sign each certificate, which takes one of two workers, so a batch of 16 waits about 35 ms. `maxWorkers = 3` is the next thing to time, beside that flood.
+
+## A slower tail
+
+`SECONDS_EACH=10 tools/fleet/measure-floors rsa`, alternating three times on a 32-core EPYC, gave a p99 of 135, 142 and 143 ms at cb02a3fa, and 157, 158 and 154 ms at b2bada0a, with the same median.
+The commit that costs this is not identified. The blinding of JWTs and the changes of [the tail at peak churn](latency-at-peak-churn.md) lie between the two.

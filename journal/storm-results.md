@@ -50,3 +50,12 @@ No part dominates any more. This is a profile of the first 45 s of the storm of 
 
 The designs that were tried for the rest are in [vector-code.md](vector-code.md), [executor-pipeline.md](executor-pipeline.md) and [client-verification.md](client-verification.md).
 Not tried: deferring compression, snapshots and the arena's collection until a storm has ended, which trades memory for about 12 µs, and keeping requests encoded from the socket to the log.
+
+## With larger batches and cheaper execution
+
+91058d7f against 846c52b0, alternating three times, with [larger batches](storm-batches.md) and [cheaper execution](execution-cost.md). The first run of 846c52b0 waited 232 s for its processors.
+
+| | 846c52b0 | 91058d7f |
+|---|---|---|
+| 160,000: seconds; replica µs; client µs | 15.0, 8.7, 6.8; 199, 135, 113; 689, 452, 402 | 4.5, 4.8, 3.8; 70, 78, 57; 264, 256, 219 |
+| 1,600,000: the same | 116, 92, 95; 196, 164, 174; 473, 372, 386 | 45, 45, 43; 75, 76, 72; 232, 232, 219 |

@@ -86,7 +86,7 @@ participants then waited for its entries and reported `serving` (`sim.EpochAfter
 
 ## Limits
 
-The first four end with a step of the [runbook](../docs/runbooks/recovery.md#a-recovery-that-does-not-complete).
+The first four end with a step of the [runbook](../docs/runbooks/recovery.md#states).
 
 - A recovery without `--accept-loss` truncates nothing, since a survivor's later entries may have been issued. A liar can still give members
   dropped batches (`sim.SecondRecoveryAfterALiarRevealsItsBranch`).

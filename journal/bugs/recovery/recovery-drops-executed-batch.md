@@ -23,7 +23,7 @@ The first version lost its leader after about 190 batches, since the learners' r
 abandon it or accept the loss (`sim.SecondRecoveryAfterALiarRevealsItsBranch`). A draft read the older heads from the log. It was discarded, since the
 holder would cosign heads whose state it cannot commit, and would check the recovery against uncommitted admins.
 This breaks no promise, so it is no known issue: nothing is lost or answered wrongly, status shows the pending recovery, and the
-[runbook](../../../docs/runbooks/recovery.md#a-recovery-that-does-not-complete) promises only that a later recovery replaces one that a liar stalls. That test checks both.
+[runbook](../../../docs/runbooks/recovery.md#states) promises only that a later recovery replaces one that a liar stalls. That test checks both.
 
 **Limits.** A batch in at most f logs and no WAL is only its holders' word, so the recovery [waits for the admins](../consensus/leader-replaces-executed-batch.md)
 if another member contradicts it. A receipt given to `septet recover` settles that. A member forgets the announcement of a stopped holder when it restarts.
