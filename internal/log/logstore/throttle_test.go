@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"io/fs"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,9 @@ func (f slowFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func TestThrottleSlowsMaintainUnlessAppendWaitsForIt(t *testing.T) {
+	// An encoder has a channel, which is unusable outside the bubble that has created it. Two collections empty the pool.
+	defer runtime.GC()
+	defer runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		measureMaintain := func(isThrottled bool, pendingBytes int64) time.Duration {
 			store := openStore(t, slowDirectory{memdisk.New(1)})
