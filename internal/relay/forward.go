@@ -49,6 +49,8 @@ type ForwardingStats struct {
 	Committed, Rejected, Cancelled, Declined uint64
 	// Latency is the time from the arrival to the reply of the Committed ones.
 	Latency histogram.Histogram
+	// QueueTime is the part of its sum before their turns.
+	QueueTime time.Duration
 }
 
 // A forwardedRequest is one host's call, from its arrival until its reply or its cancellation.
@@ -192,6 +194,7 @@ func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
 			f.observeCommit(r.arrivedAt, sentAt)
 			if store.ObserveHead(&reply.Receipt.Head); !r.isCancelled {
 				f.stats.Latency.Observe(f.host.Now() - r.arrivedAt)
+				f.stats.QueueTime += sentAt - r.arrivedAt
 			}
 			f.finishRequest(r, reply, &f.stats.Committed)
 		case rejection != nil:

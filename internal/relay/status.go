@@ -13,6 +13,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/httpserver"
 	"github.com/lomafreight/septet/internal/base/program"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 )
 
 // serveStatus serves the health endpoints and the metrics.
@@ -78,7 +79,8 @@ func (p *process) Collect(metrics chan<- prometheus.Metric) {
 	emit("connections", "Open client connections.", prometheus.GaugeValue, float64(counters.ClientsOpen))
 	emit("outdated_connections", "Open connections of programs that the latest state version refuses.", prometheus.GaugeValue, float64(counters.OutdatedClientsOpen))
 	var stats Stats
-	if s.loop.Call(s.ctx, func() { stats = s.GetStats() }) != nil {
+	var loopTimes statetimer.Totals
+	if s.loop.Call(s.ctx, func() { stats, loopTimes = s.GetStats(), s.loop.GetStateTimes() }) != nil {
 		return
 	}
 	registered := 0.0
@@ -96,6 +98,8 @@ func (p *process) Collect(metrics chan<- prometheus.Metric) {
 	emit("read_fetches_total", "Those of them that the cache did not serve.", prometheus.CounterValue, float64(stats.Reads.Fetches))
 	emit("requests_queued", "Requests that await their turn.", prometheus.GaugeValue, float64(stats.Requests.Queued))
 	emit("requests_in_flight", "Requests that await a replica's answer.", prometheus.GaugeValue, float64(stats.Requests.InFlight))
+	emit("request_queue_seconds_total", "Time for which the committed requests have awaited their turn.", prometheus.CounterValue, stats.Requests.QueueTime.Seconds())
+	emit("loop_busy_seconds_total", "Time for which the event loop has run callbacks.", prometheus.CounterValue, loopTimes[statetimer.Busy].Seconds())
 	collectRequests(metrics, &stats.Requests)
 }
 

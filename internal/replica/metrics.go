@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/net/health"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -79,6 +80,14 @@ func (r *report) Collect(metrics chan<- prometheus.Metric) {
 	gauge("queued_requests", "Unanswered requests for which this replica is the entry.", float64(r.QueuedRequests))
 	gauge("request_latency_seconds", "Smoothed time from forwarding a request to answering it.", r.Stats.Latency.Seconds())
 	metrics <- convertHistogram("request_duration_seconds", "Time from the arrival of a committed request to its answer.", &r.Stats.RequestDurations)
+	for stage, duration := range r.Stats.StageDurations {
+		add("request_stage_seconds_total", "Time of the committed requests, by what they have waited for.", prometheus.CounterValue, duration.Seconds(), prometheus.Labels{"stage": ingress.StageNames[stage]})
+	}
+	for component, totals := range r.Stats.StateTimes {
+		for state, duration := range totals {
+			add("state_seconds_total", "Time for which a component was busy, idle or at a limit.", prometheus.CounterValue, duration.Seconds(), prometheus.Labels{"component": component, "state": state})
+		}
+	}
 	counter("requests_committed", "Requests answered with a receipt.", r.Stats.RequestsCommitted)
 	counter("requests_refused", "Requests refused after they were accepted for checking.", r.Stats.RequestsRefused)
 	counter("requests_dropped", "Requests dropped because all their callers had gone.", r.Stats.RequestsDropped)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 )
 
 // clientTimeSlice is how long the loop starts clients' callbacks before it returns to the others.
@@ -21,6 +22,8 @@ type Loop struct {
 	// start a goroutine for each.
 	origin time.Time
 	alarm  *time.Timer
+	// timer belongs to the goroutine of Run.
+	timer statetimer.Timer
 
 	mutex       sync.Mutex
 	callbacks   []func()
@@ -40,12 +43,14 @@ func NewLoop() *Loop {
 func (l *Loop) Run(ctx context.Context) {
 	var running []func()
 	for ctx.Err() == nil {
+		l.timer.Set(time.Since(l.origin), statetimer.Idle)
 		select {
 		case <-ctx.Done():
 		case <-l.wakeup:
 		case <-l.alarm.C:
 			l.queueDueTimers()
 		}
+		l.timer.Set(time.Since(l.origin), statetimer.Busy)
 		l.mutex.Lock()
 		running, l.callbacks = l.callbacks, running[:0]
 		l.mutex.Unlock()
@@ -62,6 +67,9 @@ func (l *Loop) Run(ctx context.Context) {
 	l.mutex.Unlock()
 	l.active.Wait()
 }
+
+// GetStateTimes returns for how long the loop has run callbacks, and has waited for them. Call it on the loop.
+func (l *Loop) GetStateTimes() statetimer.Totals { return l.timer.GetTotals(time.Since(l.origin)) }
 
 // Post queues callback for the loop. It is safe for concurrent use and never blocks, so the
 // caller bounds how much it posts. Callbacks posted after Run has returned are dropped.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -31,6 +32,8 @@ type coordinatorLane struct {
 	creditedUntil time.Duration
 
 	dispatchScheduled, tickScheduled bool
+	// timer measures what ready targets wait for.
+	timer statetimer.Timer
 }
 
 // A batch is tasks that are signed together, in as many sessions as it takes.
@@ -113,13 +116,20 @@ func (l *coordinatorLane) dispatch() {
 		l.retryBatch(now, b)
 	}
 	// While other sessions keep the signers busy, a few targets wait for more.
-	for targetCount < l.window && (l.laneID == InteractiveLane || targetCount < busyTargetCount || l.countReady() >= busyTargetCount/2) {
+	limit := statetimer.Idle
+	for l.countReady() > 0 && (l.laneID == InteractiveLane || targetCount < busyTargetCount || l.countReady() >= busyTargetCount/2) {
+		if targetCount >= l.window {
+			limit = "window_limit"
+			break
+		}
 		startedCount := l.startBatch(now)
 		if startedCount == 0 {
+			limit = "commitments"
 			break
 		}
 		targetCount += startedCount
 	}
+	l.timer.Set(now, limit)
 
 	l.refillPools(now)
 	// A task can outlive its waiters in this lane, if a call in a lesser lane shares it.

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -70,6 +71,8 @@ type Stats struct {
 	CacheHits      uint64
 	Failures       uint64 // targets that ended with an error
 	PendingTargets int    // awaiting a signature
+	// BulkTimes says what the targets of BulkLane have waited for before their sessions.
+	BulkTimes statetimer.Totals
 }
 
 // An Issuer is one replica's coordinator and signer. Call its methods on the loop.
@@ -136,6 +139,7 @@ func (i *Issuer) ResumeTargets() {
 func (i *Issuer) Stats() Stats {
 	stats := i.stats
 	stats.PendingTargets = len(i.coordinator.tasks)
+	stats.BulkTimes = i.coordinator.lanes[BulkLane].timer.GetTotals(i.config.Scheduler.Now())
 	return stats
 }
 

@@ -128,7 +128,7 @@ func (c *completion) flushWithHead(expectedSize int64) {
 	observeSignature := func(target issuer.Target, signature schema.Signature, err error) {
 		if target.Kind == issuer.Certificate {
 			for _, s := range byIndex[target.Index] {
-				s.signature = &signature
+				s.signature, s.stageEnds[stageSignature] = &signature, c.Scheduler.Now()
 				if s.needsOrigin() {
 					s.signingErr = err
 					c.replyIfComplete(s, nil)

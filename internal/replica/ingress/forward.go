@@ -74,9 +74,10 @@ func (f *Frontend) listOverdue(submissions []*submission) (overdue []*submission
 
 // ObserveDecision stops timing the requests of batch, whatever their outcome.
 func (f *Frontend) ObserveDecision(batch *ordering.Batch) {
+	now := f.Scheduler.Now()
 	for _, digest := range batch.Digests {
 		if s := f.window[digest]; s != nil {
-			s.isDecided, s.slot = true, batch.Slot
+			s.isDecided, s.slot, s.stageEnds[stageDecision] = true, batch.Slot, now
 		}
 	}
 }

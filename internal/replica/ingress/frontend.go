@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
@@ -95,6 +96,7 @@ type Frontend struct {
 	// The window also covers executed requests until they are answered, so signing has no backlog.
 	windowRequests int
 	windowLimit    admission.WindowLimit
+	windowTimer    statetimer.Timer
 	stall          stallAllowance
 
 	estimator  waitEstimator
@@ -112,6 +114,8 @@ type Counters struct {
 	DroppedCount uint64
 	// Durations holds the time from the arrival of each committed request to its answer.
 	Durations histogram.Histogram
+	// StageDurations divides the sum of Durations.
+	StageDurations StageDurations
 }
 
 // Init prepares an empty Frontend.
@@ -162,6 +166,7 @@ type submission struct {
 	inWindow, executed bool
 	// forwardedAt is when it entered the window.
 	forwardedAt time.Duration
+	stageEnds   StageDurations
 
 	result
 }
@@ -260,6 +265,8 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 	case *protocol.Committed:
 		f.counters.CommittedCount++
 		f.counters.Durations.Observe(now - s.arrivedAt)
+		s.stageEnds[stageQueue], s.stageEnds[stageHead] = s.forwardedAt, now
+		f.counters.StageDurations.addRequest(s.arrivedAt, &s.stageEnds)
 	}
 	for _, w := range s.waiters {
 		if w.client == nil {

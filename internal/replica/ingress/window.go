@@ -3,6 +3,7 @@ package ingress
 import (
 	"slices"
 
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/ledger"
@@ -42,6 +43,18 @@ func (f *Frontend) fillWindow() {
 			unchecked, f.checkingCount, f.checkingBytes = append(unchecked, s), f.checkingCount+1, f.checkingBytes+len(s.Encoded)
 		}
 	}
+	limit := limitedByAccounts
+	switch {
+	case f.queue.Len() == 0:
+		limit = statetimer.Idle
+	case len(f.forwarded)+f.checkingCount >= maxUnexecuted:
+		limit = limitedByUnexecuted
+	case f.unexecutedBytes+f.checkingBytes >= admission.WindowBytes:
+		limit = limitedByBytes
+	case f.windowRequests+f.checkingCount >= windowLimit:
+		limit = limitedByUnanswered
+	}
+	f.windowTimer.Set(f.Scheduler.Now(), limit)
 	for chunk := range slices.Chunk(unchecked, ordering.VerificationChunk) {
 		f.checkSubmissions(chunk, func() {
 			for _, s := range chunk {
@@ -99,9 +112,10 @@ func (f *Frontend) moveToWindow(s *submission) {
 // ObserveProposal stops resending the requests of batch, and starts their signatures if the load allows.
 func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 	var positions []int
+	now := f.Scheduler.Now()
 	for position, digest := range batch.Digests {
 		if s := f.window[digest]; s != nil && s.slot == 0 {
-			s.slot = batch.Slot
+			s.slot, s.stageEnds[stageProposal] = batch.Slot, now
 			if !s.IsControl() && !s.executed && s.isCertificate() && !s.usesRSA() {
 				positions = append(positions, position)
 			}
@@ -129,6 +143,7 @@ func (f *Frontend) signEarly(batch *ordering.Batch, positions []int) {
 
 // ObserveExecution takes the outcomes of a batch whose requests have the given digests.
 func (f *Frontend) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) {
+	now := f.Scheduler.Now()
 	for j, digest := range digests {
 		s := f.window[digest]
 		if s == nil || s.executed {
@@ -141,6 +156,7 @@ func (f *Frontend) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) 
 			s.executed = true
 			f.finishSubmission(s, nil)
 		default:
+			s.stageEnds[stageExecution] = now
 			f.completion.addExecuted(s, outcome.Index)
 		}
 	}

@@ -8,10 +8,12 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/base/program"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/liveness"
 	"github.com/lomafreight/septet/schema"
 )
@@ -32,6 +34,8 @@ type Counters struct {
 	WastedRequests uint64
 	// RequestDurations holds the time from the arrival of each committed request to its answer.
 	RequestDurations histogram.Histogram
+	// StageDurations divides the sum of RequestDurations.
+	StageDurations ingress.StageDurations
 	// CommitDurations holds the time from the arrival of each proposal to its committed head.
 	CommitDurations histogram.Histogram
 }
@@ -47,6 +51,8 @@ type Stats struct {
 	Names   names.ServerStats
 	Hosts   liveness.Stats
 	Log     logstore.Stats
+	// StateTimes says how long each component has been busy, or has waited for each of its limits.
+	StateTimes map[string]statetimer.Totals
 	// RevocationListExpiry is the end of the CRL that the replica serves, or 0 without one.
 	RevocationListExpiry schema.Timestamp
 	// DamagedFileCount counts the damage found in files other than tiles.
@@ -60,13 +66,15 @@ func (n *Node) Stats() Stats {
 		Batches: n.executor.CountBatches(), CommitDurations: n.executor.GetCommitDurations(),
 		ViewChanges: n.proposer.CountViewChanges(), WastedRequests: n.proposer.CountWastedRequests(),
 		RequestsCommitted: requests.CommittedCount, RequestsRefused: requests.RefusedCount, RequestsDropped: requests.DroppedCount,
-		OverdueRequests: requests.OverdueCount, RequestDurations: requests.Durations,
+		OverdueRequests: requests.OverdueCount, RequestDurations: requests.Durations, StageDurations: requests.StageDurations,
 		Renewals: n.renewer.CountRenewals(), PeerFaults: n.peers.CountFaults(),
 	}
 	counters.SnapshotsInstalled, counters.SnapshotsRepaired = n.syncer.CountSnapshots()
+	issuerStats, stateTimes := n.signer.Stats(), n.proposer.GetStateTimes()
+	stateTimes["window"], stateTimes["signing"] = n.frontend.GetWindowTimes(), issuerStats.BulkTimes
 	return Stats{
 		Counters: counters, Voters: n.peers.CountVoters(), Quorum: n.chain.Latest().Quorum(),
-		Latency: n.frontend.GetLatency(), Issuer: n.signer.Stats(), Names: n.names.Stats(), Hosts: n.livenessV3.AddStats(n.liveness.GetStats()), Log: n.ledger.Log.Stats(),
+		Latency: n.frontend.GetLatency(), Issuer: issuerStats, StateTimes: stateTimes, Names: n.names.Stats(), Hosts: n.livenessV3.AddStats(n.liveness.GetStats()), Log: n.ledger.Log.Stats(),
 		RevocationListExpiry: n.revocations.GetExpiry(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
 }

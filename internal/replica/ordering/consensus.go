@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/internal/base/wal"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
@@ -81,6 +82,7 @@ type Consensus struct {
 	unwrittenSerial uint64
 	writing         bool
 	writeStartedAt  time.Duration
+	writeTimer      statetimer.Timer
 
 	// early holds messages that overtook the boundary head of their epoch.
 	early      []earlyMessage
@@ -350,7 +352,7 @@ func (c *Consensus) writeRecords() {
 	c.unwritten, c.unwrittenBytes, c.writing = nil, 0, true
 	c.writeStartedAt = c.Scheduler.Now()
 	var err error
-	c.Scheduler.Go(sched.Urgent, func() { err = write() }, func() {
+	startTimedJob(c.Scheduler, &c.writeTimer, func() { err = write() }, func() {
 		if c.StopOnError(err) {
 			return
 		}

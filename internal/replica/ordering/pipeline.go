@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/state"
 )
@@ -22,6 +22,7 @@ const (
 type pipeline struct {
 	slotCount                         int
 	isRunning, isSealing, isAppending bool
+	runTimer, sealTimer, appendTimer  statetimer.Timer
 	// nextSlot and nextEpoch follow the last slot that has run. They are stale while slotCount is 0.
 	nextSlot, nextEpoch uint64
 	// unsealed starts with the group that is being sealed.
@@ -84,7 +85,7 @@ func (e *Executor) startRun() {
 	p.isRunning, p.slotCount = true, p.slotCount+len(ready)
 	var unsealed []*state.UnsealedBatch
 	var err error
-	e.Scheduler.Go(sched.Urgent, func() { unsealed, err = e.Ledger.Run(decisions) }, func() {
+	startTimedJob(e.Scheduler, &p.runTimer, func() { unsealed, err = e.Ledger.Run(decisions) }, func() {
 		if e.StopOnError(err) {
 			return
 		}
@@ -103,7 +104,7 @@ func (e *Executor) startSeal() {
 	p.isSealing = true
 	group := p.unsealed[0]
 	var results []*state.Result
-	e.Scheduler.Go(sched.Urgent, func() { results = e.Ledger.Seal(group.unsealed) }, func() {
+	startTimedJob(e.Scheduler, &p.sealTimer, func() { results = e.Ledger.Seal(group.unsealed) }, func() {
 		p.isSealing, p.unsealed = false, slices.Delete(p.unsealed, 0, 1)
 		p.sealed, p.results = append(p.sealed, group.decided...), append(p.results, results...)
 		e.executeReady()
@@ -142,7 +143,7 @@ func (e *Executor) startAppendJob(slotCount int, job func() ([]*ledger.Batch, er
 	p.isAppending = true
 	var batches []*ledger.Batch
 	var err error
-	e.Scheduler.Go(sched.Urgent, func() { batches, err = job() }, func() {
+	startTimedJob(e.Scheduler, &p.appendTimer, func() { batches, err = job() }, func() {
 		if e.StopOnError(err) {
 			return
 		}

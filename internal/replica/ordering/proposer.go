@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
@@ -83,6 +84,8 @@ type Proposer struct {
 	executedAt  time.Duration
 
 	viewChangeCount, wastedCount uint64
+	// timer measures what the next proposal waits for.
+	timer statetimer.Timer
 }
 
 // Init must precede all other calls.
@@ -229,15 +232,22 @@ func (p *Proposer) proposeBatch() {
 	core, view, now := p.Consensus.core, p.Executor.GetView(), p.Scheduler.Now()
 	// Until the core is drained, the pool may hold the requests that a new view has carried over. The drain asks again.
 	isDrained := core != nil && p.isTermActive && p.term.view == core.View()
-	if !isDrained || !core.CanPropose() || view.Membership().Epoch != p.Consensus.epoch {
+	if !isDrained || p.term.leader != p.Peers.GetSelf() || view.Membership().Epoch != p.Consensus.epoch {
+		p.timer.Set(now, statetimer.Idle)
+		return
+	}
+	if !core.CanPropose() {
+		p.timer.Set(now, "pipeline_limit")
 		return
 	}
 	// The first batch after a recovery commits the kept entries, and the members admit no request until then.
 	recovery := p.GetChain().GetLastRecovery()
 	isFirstBatch := recovery != nil && core.NextSlot() == uint64(recovery.Plan.GetStartSize())+1
 	if p.pool.Len() == 0 && !p.isEndpointUpdateDue() && now < p.lastActivity+view.Parameters().HeartbeatInterval() && !isFirstBatch {
+		p.timer.Set(now, statetimer.Idle)
 		return
 	}
+	p.timer.Set(now, "spacing")
 	if dueAt := p.getProposalTime(core.UndecidedCount() > 0); now < dueAt {
 		if p.timerDueAt == 0 || dueAt < p.timerDueAt {
 			p.timerDueAt = dueAt
