@@ -21,7 +21,7 @@ type storedCluster struct {
 
 var (
 	recoveredCluster = storedCluster{"846c52b0-recovered", 20300, true}
-	storedClusters   = []storedCluster{{"ef92d7e", 20000, false}, {"17dd522", 20100, false}, {"846c52b0", 20200, true}, recoveredCluster}
+	storedClusters   = []storedCluster{{"ef92d7e", 20000, false}, {"17dd522", 20100, false}, {"846c52b0", 20200, true}, recoveredCluster, {"version4-recovered", 20400, true}}
 )
 
 // openStoredCluster returns a copy of stored, of which no process runs yet.

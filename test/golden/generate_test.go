@@ -19,7 +19,7 @@ import (
 
 var outputDirectory = flag.String("generate", "", "write the files of the current format and state versions to this new directory")
 
-// TestGenerate writes a log with a full tile, a snapshot, a revocation, a key rotation and the entries of state version 2.
+// TestGenerate writes a log with a full tile, a snapshot, a revocation, a recovery, a key rotation and the entries of state versions 2 and 4.
 func TestGenerate(t *testing.T) {
 	if *outputDirectory == "" {
 		t.Skip("-generate is not set") //nolint:forbidigo // It writes new golden files, and checks none.
@@ -30,7 +30,10 @@ func TestGenerate(t *testing.T) {
 	cluster.RunSeptet("cert", "issue", "billing", "--instance", "golden", "--out", getPath("certificate")).Expect(0)
 	cluster.RunSeptet("name", "register", "billing", "--instance", "golden", "--address", "192.0.2.1:8443").Expect(0)
 	cluster.RunSeptet("cert", "revoke", cluster.IssueCertificate("billing", "revoked")).Expect(0)
+	commitRecovery(t, cluster)
+	workloadAddress := configureWorkload(t, cluster)
 	commitVersion2Entries(t, cluster)
+	commitVersion4Entries(t, cluster, workloadAddress)
 	load := cluster.StartLoad()
 	cluster.WaitForStatus("the first tile is full", func(status harness.Status) bool { return status.Size > 256 })
 	load.Stop()
@@ -40,8 +43,7 @@ func TestGenerate(t *testing.T) {
 		}
 		return nil
 	})
-	cluster.RunSeptet("member", "rotate", "r1").Expect(0)
-	cluster.WaitForStatus("r1 has rotated", func(status harness.Status) bool { return status.Epoch == 2 })
+	rotateKey(cluster, 1)
 	cluster.IssueCertificate("billing", "last")
 	cluster.RunSeptet("log", "mirror", getPath("mirror"), "--log", cluster.LogURL(1)).Expect(0)
 	cluster.RunSeptet("audit", "--once", "--skip-members", "--dir", getPath("audit"), "--log", getPath("mirror")).Expect(0)
@@ -76,10 +78,15 @@ func issueFromSilentHost(t *testing.T, cluster *harness.Cluster) {
 	keyInfo, err := x509.MarshalPKIXPublicKey(client.GenerateSigningKey().Public())
 	harness.Check(t, err)
 	issuer, requests := cluster.OpenClient(), make([]*schema.Request, 3)
+	opening, err := issuer.Prepare(harness.NewContext(t), &schema.OpenIncarnation{Process: "silent", Nonce: 1}, time.Minute, host.HostKey)
+	harness.Check(t, err)
+	schema.SignRequests(host.GenesisHash, host.HostKey, opening)
+	opened, err := issuer.Submit(harness.NewContext(t), opening)
+	harness.Check(t, err)
 	for i := range requests {
 		requests[i], err = issuer.Prepare(harness.NewContext(t), &schema.Issue{
-			Name: schema.InstanceName{Service: "wiki", Instance: fmt.Sprint("w", i)}, Address: "192.0.2.2:443", PublicKeyInfo: keyInfo, AcceptsTerms: true,
-			Options: &schema.EndpointOptions{IsMonitored: true, IsUnhealthy: i == 0, Ports: []schema.NamedPort{{Name: "http", Number: 80}}, Aliases: []string{"wiki"}},
+			Name: schema.InstanceName{Service: "wiki", Instance: fmt.Sprint("w", i)}, Address: "192.0.2.2:443", PublicKeyInfo: keyInfo, AcceptsTerms: true, Incarnation: schema.IncarnationID(opened.Index),
+			Options: &schema.EndpointOptions{IsUnhealthy: i == 0, Ports: []schema.NamedPort{{Name: "http", Number: 80}}, Aliases: []string{"wiki"}},
 		}, time.Minute, host.HostKey)
 		harness.Check(t, err)
 	}

@@ -40,6 +40,7 @@ func copyFiles(t *testing.T, version string) (directory string, genesis *schema.
 func TestReplicaOfVersion1Opens(t *testing.T) { checkReplica(t, "v1") }
 func TestReplicaOfVersion2Opens(t *testing.T) { checkReplica(t, "v2") }
 func TestReplicaOfVersion3Opens(t *testing.T) { checkReplica(t, "v3") }
+func TestReplicaOfVersion4Opens(t *testing.T) { checkReplica(t, "v4") }
 
 func TestFilesOfRelease17dd522Open(t *testing.T) {
 	checkReplica(t, "v2-17dd522")
@@ -49,6 +50,7 @@ func TestFilesOfRelease17dd522Open(t *testing.T) {
 func TestMirrorAndAuditStateOfVersion1Open(t *testing.T) { checkMirrorAndAuditState(t, "v1") }
 func TestMirrorAndAuditStateOfVersion2Open(t *testing.T) { checkMirrorAndAuditState(t, "v2") }
 func TestMirrorAndAuditStateOfVersion3Open(t *testing.T) { checkMirrorAndAuditState(t, "v3") }
+func TestMirrorAndAuditStateOfVersion4Open(t *testing.T) { checkMirrorAndAuditState(t, "v4") }
 
 // checkReplica opens the replica but does not start it, since its peers' addresses belong to nobody.
 func checkReplica(t *testing.T, version string) {
