@@ -22,7 +22,7 @@ var mutants = []mutant{
 	{
 		"a relay's word for a rejection", "internal/host/peers/signedrefusal.go",
 		"case !signed.IsSignedBy(member, genesis, request):", "case member == nil:",
-		"internal/testing/sim", "AllRelaysLie/forge-refusals",
+		"internal/testing/sim", "NoProcessBelievesAForgedRefusal",
 	},
 	{
 		"cosign before decision", "internal/replica/ordering/consensus.go",

@@ -123,6 +123,19 @@ func TestHostsAreServedWhileAllRelaysLie(t *testing.T) {
 	}
 }
 
+// A host avoids a relay after its first forgery, which is one of several kinds. So each request comes from a new process.
+func TestNoProcessBelievesAForgedRefusal(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 0)
+	for _, r := range cluster.Relays {
+		r.Lie("forge-refusals")
+	}
+	for number := range 16 {
+		process := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0"})
+		require(t, process.Commit(workload.buildIssue("shop", number)))
+		process.Crash()
+	}
+}
+
 func TestLossOfARegionsRelaysReachesNoReplica(t *testing.T) {
 	faults := map[string]func(*Relay){"crash": (*Relay).Crash, "cut off": func(r *Relay) { r.Client.IsCutOff = true }}
 	for name, inject := range faults {
