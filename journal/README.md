@@ -15,6 +15,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Request signatures are checked at execution, not before the prepare vote](validity-at-execution.md)
 - [One leader monitor, signatures before the vote, and relayed proposals](leader-monitor.md)
 - [A search for the worst two liars](worst-case-search.md)
+- [What two faulty replicas can add to a request](latency-bound.md)
 - [Where the milliseconds go at 270 requests a second](latency-by-stage.md)
 - [The backlog waits at the entry replicas](backlog-placement.md)
 - [The entry window adapts to the cluster's speed](adaptive-window.md)
@@ -192,6 +193,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [An operator and invariants in the simulator](simulated-operator.md)
 - [Lying replicas as a wrapper](lying-replicas.md)
 - [Seeded bugs](seeded-bugs.md)
+- [Tests by promise, failure and attack](tests-by-failure.md)
+- [Following the manual as a new user, and shortening it](following-the-manual.md)
 - [Checking the promises from the clients' records](promise-check.md)
 - [Testing the self-hosting loop on real processes](self-hosting-scenarios.md)
 - [Stock clients run in a private network and mount namespace](stock-client-tests.md)

@@ -45,3 +45,15 @@ with 30-second certificates, and the advice for lego was removed. For longer nam
 - **Orders** are only in memory. They live for milliseconds, and every client starts again after a failure.
 - **JOSE** is go-jose. It accepts more than RFC 8555 allows, so the outer JSON is checked for exactly three
   fields and passed to the compact parser.
+
+## Limits of the listener
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Accounts per instance | 64 | the least recently used is deleted |
+| Orders per instance | 32, for 1 hour | the oldest is deleted |
+| New orders and account changes per instance | 1 a second, in bursts of 32 | `rateLimited` |
+| Time to issue | 1 minute | the order becomes invalid |
+| Request size | 32 KiB | `malformed` |
+| Connections | 1,024, or a sixteenth of the file limit | the busiest source loses its least recently used one |
+| Account keys | ES256, ES384, EdDSA, RS256 of 2,048 to 8,192 bits | `badSignatureAlgorithm`, `badPublicKey` |

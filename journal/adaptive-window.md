@@ -51,3 +51,26 @@ On one core the 2.5 s target gave 131/s with no failure. But the unit test showe
 4.7 s, past the session timeout, because the window doubles before its answers return. The target is therefore
 1.8 s, between the two measured values and not itself measured. Above 8,000 requests a second the limit stays at
 its maximum, so the cost there is the four doublings at the start of a storm. That, and long round trips, were not measured.
+
+## The path of a request, with its limits
+
+1. The **entry replica** is the one that the client has called; at a light load there are [three](calling-policy.md#the-rules-as-built).
+   It verifies the signature and tries the request against its state. Any backlog waits here, unverified, and only a **window** goes
+   to the leader: 256 requests, plus those answered in the last 0.5 s and three round trips, and at most 4,096. Nothing can overtake the requests that await
+   execution, so each replica has only 128 to 2,048 of those, in proportion to its part of all backlogs.
+2. The **leader** verifies the signatures, and serves the windows in turn. Backups verify them before they vote,
+   and execution reuses the results. With nothing in flight the leader proposes at once. Otherwise
+   it spreads about 6 of its pipeline's 16 slots over the time that a slot takes, so batches grow with load.
+3. Every replica **executes** the decided batch, skips what the state refuses, appends the entries and one
+   seal, and syncs the log. Only then does it cosign the head.
+4. Meanwhile the entry replica collects **threshold signatures** for the certificate and the head.
+   Each signer derives what it signs from its own durable log, so no certificate exists outside it. The peers get the signed head
+   before the client does, so their checkpoints cover the entry if the quorum is lost. Without a certificate, the reply waits at most 500 ms for that.
+5. The client verifies the certificate and the receipt before it reports success.
+
+That is six one-way delays between replicas. Submitting a request again, through any replica,
+returns the original entry. A request that was sent may commit until the log's age passes its expiry,
+whatever one replica says. Afterwards the state has forgotten it, so a client signs the operation again only if the log shows that it
+has not committed. A replica refuses a request as unauthorized, not found, in conflict or over a quota only once a quorum has confirmed its head.
+The same holds for a read of a receipt or of the state, unless the entry is pruned or the connection has no key.
+A forwarded copy names the slot that its entry replica had executed, and is dropped if a later slot has refused the request, or the leader has since restarted or fetched.

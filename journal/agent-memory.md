@@ -76,3 +76,10 @@ core, against 226,000 with one thread. With four threads and one socket it was 1
 
 So 50 MB holds up to roughly 200 instances. At 4,000 a heap profile is flat: about 24 MB are live, no allocation site has over 1.7 MB, and stacks and the runtime's tables for 32 processors take 17 MB.
 The goal would need under 2 kB for each instance, which is a new layout of the agent's and the host core's records, and was not tried.
+
+## Figures and limits
+
+An agent peaks at about 28 MB with one instance and at 50 to 58 MB with 4,000 that have files, of which 21 MB is the
+shared executable. With 50,000 instances and no files it peaks at 220 MB. A health check adds a goroutine to an instance, and the Workload API about 6 KB. Unless `GOGC`
+is set, the agent uses 40. It runs at most 16 writes and 256 reload commands for each file system, and 512 in all. It has 256 requests
+in progress, or on a larger host one request for every 16 instances, up to 2,560.

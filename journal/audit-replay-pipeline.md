@@ -103,3 +103,35 @@ Ed25519 key takes 65 µs. A log of certificates for Ed25519 keys would pay that 
 120,000 to 122,000 with 1,000. With 1 million, where the enrolments and the last save are a fifth of the time, it does
 115,000 to 127,000, and 93,000 to 104,000 over nine runs at a load average of 60 to 90. So the goal of 100,000 is met
 except by that short log on a busy machine, and the margin of 130,000 only with small batches.
+
+## Measurements of an audit
+
+The machine is a 32-core AMD EPYC VM that was busy with other work. The fleet has 160,000 instances on
+40,000 hosts.
+
+    taskset -c 0-7 go run ./internal/testing/auditbench -directory /var/tmp/log -size 1500000 -batch 1   # serves, and prints a command
+    time taskset -c 0-7 septet audit --once --skip-members --log 127.0.0.1:7701 --genesis-hash HASH
+
+| Entries | Certificates per seal | Entries/s, from start to exit | Processor time per entry | Peak memory |
+|---|---|---|---|---|
+| 1.5 million | 1 | 105,000, 109,000, 113,000 | 44 µs | 1.7–1.8 GB |
+| 1.5 million | 1,000 | 137,000, 153,000, 162,000 | 37–42 µs | 2.3–2.9 GB |
+
+The time of the second row is from a VM without other work. The server shared the 8 cores. The first 40,000 entries are enrolments, which take
+a second, as does the last save. Execution is sequential and sets the limit, so more than 8 cores gain little.
+At these rates 120 million entries take about 20 minutes. A log with many releases replays more slowly. `GOGC=100` halves the memory, and is about 10% slower.
+The certificates are for P-256 keys; an Ed25519 key adds 65 µs of parallel work to its entry.
+
+The saved state has 56 to 71 MB. Mirroring a log of 1 million entries took 15 s and 247 MB, and restoring it, with a
+replay from the genesis, 37 s.
+
+    GOMAXPROCS=4 go test ./internal/log/audit -run '^$' -bench Search -benchtime 3x -log-size 120000000
+
+| Entries, half of them certificates | 1 million | 12 million | 120 million |
+|---|---|---|---|
+| Index | 17 MB | 205 MB | 2.0 GB |
+| All certificates of a service | 0.8 ms | 9 ms | 61 ms |
+| All certificates of a host | 0.4 ms | 7 ms | 55 ms |
+| A pattern, which reads every service | 84 ms | 0.8 s | 3.5 s |
+
+The records are synthetic, the files were in the page cache, and the load average was 40 to 260.

@@ -40,3 +40,44 @@ A head without a seal therefore [proves nothing](bugs/recovery/loss-of-unknown-s
 
 The auditor tracked the last resharing or retirement that a restore could not cross, and warned about mirrors from before it: five warnings in 92 lines.
 The key directories now supply all of that. It warns only when a restore would have to replace the root.
+
+## The rules as built
+
+A recovery is a link of the epoch chain, so every source of the recovered log has it. The auditor checks that the log continues its kept tree, with
+exactly the padding of its plan. A lossless recovery needs nothing from you.
+
+| Situation | Result |
+|---|---|
+| A source, a `--head` file or the previous audit has a committed head that a recovery has dropped | `loss` and exit code 6, without evidence: correct members have cosigned both branches. Every later pass repeats it from `loss.json`. Keep the directory, and audit in a new one |
+| The auditor replays a [loss](../docs/runbooks/recovery.md#accepting-a-loss), and has no dropped head | A warning with the range and the admins |
+| The admins of the kept tree have not signed a recovery | Exit code 4 at that entry, and `admins_verified: false` in a `loss`. Either the lost entries replaced the admins, or five members have forged the link. If the printed keys were the admins, pass `--accept-recovery` once |
+| A head without a quorum's signatures, beyond a kept tree | It proves nothing without its seal, until its cosigners have rotated their keys |
+
+No command reads from a source whose head a recovery has dropped, if another source has that link.
+
+A recovery from before state version 4 is a record beside the chain, which a source can withhold. If the genesis has an earlier version, a
+contradiction that no record explains is therefore proof only once three members have listed their records, or if both heads have seals of version 4.
+Until then the pass is incomplete, and later passes compare those heads again.
+
+A receipt has a seal, and a checkpoint does not. A checkpoint that contradicts the log may follow a recovery that the sources lack, so it is proof only once a quorum of members
+attests in the sources' generation. With `--skip-members` the pass is incomplete.
+
+An evidence file with two such seals needs no further check. For other heads, `evidence verify` asks the members and each `--log` for recoveries that the file lacks:
+
+| Answer | Exit code |
+|---|---|
+| A recovery by the genesis admins explains the heads | 1 |
+| A recovery by other keys, which it prints, explains them | 4 |
+| No recovery does. With `--skip-members`, or if fewer than three members answer, the output says that one is not excluded. | 0 |
+
+### Pruned logs
+
+A new auditor starts from the oldest snapshot that a source offers, and the state before that rests on a quorum's
+signatures. The snapshot must be in the log, and older than both the retention in force and that of the genesis.
+If the retention was raised before the pruned entries had expired, each pass exits with 4 until they are older than the raised one.
+The recoveries before that snapshot rest on the same signatures.
+Five colluders can thus falsify such a recovery, or the age of entries that no auditor saw, so keep one auditor running.
+
+Any other gap stops the replay, and every pass exits with 4: entries were pruned while a resumed auditor was away,
+or the retention is now shorter than in the genesis. Add a mirror that has the entries as `--log`. If there is none,
+check that the pruning was intended, and pass the `--accept-gap INDEX` that the error names.

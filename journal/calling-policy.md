@@ -73,3 +73,20 @@ in 8 of 20 runs in which two survivors kept claiming load, so it may overdraw th
 
 At a light load a discarding primary keeps its rank, which costs its hosts one round trip between sites.
 [hedge-admission.md](hedge-admission.md) replaced the quota of optional handshakes, and removed the imbalance.
+
+## The rules as built
+
+Each client picks a random replica of its datacenter as its primary. It sends each request there, and a copy to two replicas
+of other sites, so two faulty replicas cause no timeout. A busy replica declines the copy and reports the wait in its queue.
+Reads go to the primary alone, and to the next replica after four round trips or 100 ms, whichever is longer.
+
+While the primary has acknowledged nothing for that long, further requests go to the other connected replicas.
+
+A client tries another replica when its primary is unreachable, refuses, sends an invalid reply or is far slower than another.
+It then stays with the replica that answered for 1 to 30 s, and twice as long on each repetition. Dials and retries share a budget of one dial or
+four retries a second, so an outage causes no retry storm, and a client notices its end within about a second.
+If three dials stay unanswered for a second, it tries the addresses in `Replicas` and the other members in turn. On Linux it replaces
+a connection whose packets have been lost for 3 s. A refusal of a request as `overloaded` delays only requests.
+
+A client keeps three connections for 30 s after their last use, and then only the primary's. `Client.Stats` counts dials,
+requests, copies (`Hedges`) and declined copies (`Probes`).

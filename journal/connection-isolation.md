@@ -57,3 +57,10 @@ Writes were sampled by bytes, so whoever drew most supplied the samples, and 9 o
 key has one equal chance a second, and a majority of at least 32 samples must be late. By calculation,
 detection takes about 0.9 s instead of 0.5. The scale model of [sync-congestion.md](sync-congestion.md)
 was not run again.
+
+## The rules as built
+
+Each member and each granted relay has its own slots, which a signed single-use ticket in its ClientHello selects. Other client slots, handshake
+time and buffers are shared among source addresses. A handshake has at most 17 KiB and one certificate.
+An HTTP listener holds 1,024 connections, or a sixteenth of the file
+limit if that is less, and then closes the least recently used one of the address that has the most.

@@ -39,3 +39,29 @@ issued during the jump is dated a year ahead, and is revocable for only one life
 
 Revocation records change only in a batch that logs a CRL. Coalescing over a second or so would save
 signatures, but then the current CRL could not be derived from the current state.
+
+## The rules as built
+
+The leader dates each batch, and a backup refuses a date that is further than `max_clock_skew` from
+its own clock. The batch that raises that parameter is judged by the new value. These dates drive the [log age](../docs/authorization.md#time-and-age), by which everything but certificates and CRLs expires.
+To advance it, an idle leader proposes an empty batch as a heartbeat every 10 s, or every tenth of the certificate lifetime if
+that is less. Backups check dates in slot order, so a leader cannot move the
+time back and count an interval twice.
+
+Nor can it stop the time. Each member extrapolates the log's time at 7/8 of real time, and a leader dates a batch by that if its own clock is earlier.
+A backup complains about a date that is more than 2 s and a deadline behind its extrapolation, and refuses it if the batch holds a step of a key ceremony.
+Once the clocks of all voters are over twice the skew behind the extrapolation, the leader corrects the log's time. A backup accepts a date up to
+its extrapolation while that is at most four times the skew ahead of its clock, and no correction awaits execution.
+
+The log's time can stay ahead of clocks that step back, so replicas accept a transport certificate up to three times
+`max_clock_skew` before its start.
+
+## How a batch advances the age
+
+Wall time only dates certificates and CRLs. A batch takes its proposer's time if that is later than
+the last seal's, or earlier by more than twice `max_clock_skew`. Otherwise time stands still, which
+[leaders must avoid](../docs/protocol.md#time).
+
+Everything else expires in **log age**. Age advances by each forward step of time, but by at most
+20 s or a fifth of `certificate_lifetime` per batch, whichever is less. So an outage or a clock jump
+brings leases, tokens and requests only that much closer to their expiry.

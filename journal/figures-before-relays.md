@@ -33,7 +33,7 @@ replica's cores and carried about 40 MB/s a machine. The machines had other tena
 | Agent memory | 50 MB | 45 MB; 114 MB after a mass revocation | missed for that |
 | [Restart after three years](../docs/performance.md#ageing) | 1.5 times a new cluster's | 1.8 times | missed |
 
-[Storage](../docs/storage.md#measurements), [auditing](../docs/auditing.md#measurements) and [names](../docs/names.md#measurements) have their own figures.
+[Storage](log-store-layout.md#measurements-at-120-million-entries), [auditing](audit-replay-pipeline.md#measurements-of-an-audit) and [names](names-freshness.md#the-rules-as-built) have their own figures.
 
 ## Latency at 270 requests a second
 
@@ -61,7 +61,7 @@ replica's cores and carried about 40 MB/s a machine. The machines had other tena
 | `equivocate-starve` | 70 | 88 | 148 | 125 |
 | `hostile` | 84 | 126 | 149 | 102 |
 
-| `worst.cases`, from the [search](../docs/latency-bound.md) | p50 | p99 | p99.9 | Stall |
+| `worst.cases`, from the [search](latency-bound.md) | p50 | p99 | p99.9 | Stall |
 |---|---|---|---|---|
 | `stall-1` | 66 | 82 | 148 | 157 |
 | `stall-2` | 71 | 102 | 267 | 297 |
@@ -120,7 +120,7 @@ and a replica may open 20,000 files. The cases are those of `sparse.cases` and `
 
 One run of the [fleet scenario](../docs/fleet-testing.md), with 993 one-core hosts and a real agent on each. Those agents ran with four threads, as with `GOMAXPROCS=4`.
 No request failed, no answer was wrong, and the oldest was 4.9 s. Lookups were refused only around the loss of the site of three replicas.
-The records of ten hosts passed [every check](../docs/chaos.md#the-checks), and ten auditors verified all 878,000 entries.
+The records of ten hosts passed [every check](../internal/testing/history/README.md#the-checks), and ten auditors verified all 878,000 entries.
 
 ![Certificates and lookups during the scenario](../docs/plots/fleet-timeline.svg)
 
@@ -180,7 +180,7 @@ The test network leaves a replica 2.5 cores, which allows 5.6 s. The busiest lin
 **Latency is bound by message delays.** A request from another site than the leader's crosses sites five
 times: forward, propose, prepare, commit, and cosign together with the shares. That is 50 ms. Five fsyncs are in
 sequence with them. With two replicas faulty, every quorum waits for the slowest of the other five.
-[latency-bound.md](../docs/latency-bound.md) derives what they can add.
+[latency-bound.md](latency-bound.md) derives what they can add.
 
 **DNS is bound by the kernel.** A batch of queries costs one `recvmmsg` and one `sendmmsg`, which are 88% of the
 serving thread's time; an answer itself takes 124 ns.

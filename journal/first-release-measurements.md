@@ -127,7 +127,7 @@ At 3,600 changes a second each replica would have to send 95 MB/s, and the relay
 had 48 cores of load generators, which may have limited it too; the others had 195. Larger relays and a
 faster network are not measured at this size.
 
-Those commits lack [congestion signals and the relays' priority](../docs/names.md#how-it-works), which are measured only in a
+Those commits lack [congestion signals and the relays' priority](names-freshness.md#the-rules-as-built), which are measured only in a
 [scale model](sync-congestion.md) of 700 resolvers on loopback with shaped links. Lookups refused, in three runs each:
 
 | Links | Without | With, commit b1753e2 |

@@ -78,3 +78,29 @@ So `OverloadMakesAHostWithDatagramsDialOnlyBeforeItsDeadline`, which allowed fou
 
 Keys were derived by one job of 60 ms at a time, 13 s for this fleet, and after a rotation no new incarnation was tracked until that had ended. New hosts now get eight jobs of 7 ms, and a
 rotation one beside them. Storing the keys would save the remaining 4 s on three cores. It was not built: they are secrets that a rotation must erase, and a starting member counts no silence before it has a key.
+
+## The rules as built
+
+Every 4 s a process creates a heartbeat, with an authenticated row for each member, and needs five acknowledgements within 2 s.
+When a quorum has heard nothing for 21 s, their signed votes mark it down in the log. A heartbeat has three paths:
+
+| Path | Used |
+|---|---|
+| A [relay](../docs/relays.md), or without relays one replica, which sends each member the rows of all its hosts together | always |
+| A UDP datagram to each member that has not acknowledged, at the member's address | if the first path returns too few acknowledgements, or none within 1.2 s |
+| A connection to a member that neither path has reached, which forwards the rows | after 8 s in which the other two have failed, if the host has relays |
+
+A starved host, whose own timers are over 150 ms late, waits longer on each path, up to 10 s for a round.
+A host dials no member while f+1 answer that they cannot verify its rows, as after a start. It avoids a relay for about 30 s, and twice as long at each repetition, once another path has delivered what the relay did not. Open the replicas' port for UDP too: otherwise the
+loss of all relays makes every host connect to a replica.
+
+- A process whose heartbeats a quorum acknowledges at least every 19 s is never marked, whatever two lying replicas and any number of relays do. That admits a pause of 15 s, or a network cut of 12 s.
+- Nor can they delay a mark past the 30 s, except by withholding the request with which a process has just started or returned, for the 30 s that it is valid.
+- Heartbeats wait for no other call. A restarted agent sends them from its start, and so keeps its predecessor's endpoints for up to 2 minutes while it waits to adopt them.
+- Rolling restarts, key rotations and the replacement of a member delay no mark. A member that has just started adopts the deadlines of a
+  quorum of the others; until it has them, or for at most 24 s, it counts as one of the two faults, and `safe-to-stop` waits for it.
+- After 3 s without a quorum, a change from nine members to seven, or a lag of 10.5 s in tracking the processes of the log, processes get 24 s to reconnect, so the 30 s count from then.
+- If fewer than a fifth of the hosts reach the cluster, it assumes a network fault. Until that ends, or until it has heard some hosts
+  for 2 minutes, it marks a process only after 10 more minutes of silence. Liars and relays that forward most heartbeats can cause those 2 minutes, but only while over 40% of the hosts are dead.
+- One batch marks at most 8,192 processes and withdraws or restores 1,792 endpoints, and the leader proposes batches until all are done.
+  So the loss of a region delays no request by more than one such batch.

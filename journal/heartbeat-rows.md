@@ -46,3 +46,27 @@ connections and dials that began during the cut stay dead for up to 5 s after it
 - The index in a row [made heartbeats wait for a listing](bugs/endpoints/heartbeats-wait-for-the-listing.md), and a hash has replaced it.
 - Keys are not stored across restarts. [heartbeat-paths.md](heartbeat-paths.md) adds relays and datagrams.
 - A liar that withholds a process's opening until that has died gives it a fresh timeout. The request's validity bounds that.
+
+## The format
+
+Heartbeats are not logged. A host and a member derive the key `k` as the SHA-256 of the message `heartbeat-key`, whose body is the X25519 secret of
+the host's key and the member's signing key. A `Clock` is 6 bytes of milliseconds on the member's monotonic clock, whose origin is random at each start.
+
+```
+Selector = the first 12 bytes of SHA-256("p" ‖ host key ‖ nonce u64 ‖ process label), or of SHA-256("s" ‖ host key ‖ 0 u64 ‖ process label)
+Row      = Selector, date Clock, the first 6 bytes of SHA-256(k ‖ "r" ‖ Selector ‖ date)
+Ack      = now Clock,            the first 6 bytes of SHA-256(k ‖ "a" ‖ Selector ‖ date ‖ now)
+```
+
+A row is for the host's live incarnation with that label and nonce. The second selector matches any nonce, and a restarted process uses it until it has adopted its predecessor.
+A member accepts it for 2 minutes from its first use after the last row with the first selector.
+
+A member acknowledges every valid row, and counts it from its date if that is less than 21 s before `now` and at most 2.1 s after it. A process
+dates a row with `now` of the last acknowledgement, plus the time since it created the row that this answered. That adds at most
+2 s to the time since the acknowledgement's arrival, and only a starved process accepts a later one. After a member's key rotation it adds a row under the previous key, which the member accepts for 2 minutes.
+
+A datagram is a random `u64` and a list of one or two rows, whose length takes two bytes. The answer repeats that number, with a list of one
+acknowledgement for each row, which is zero for an invalid one.
+
+The same port answers a load probe, which is the text `load` and a random `u64`. The answer repeats that number, with one byte: 0 without a quorum, 1 at a light load and 2 at a
+[heavy one](../docs/relays.md#when-relays-fail). A dial probe has the text `dial` instead, and asks for a connection for syncs: 1 grants it, 2 declines it, and 0 says that the replica is starting.

@@ -74,3 +74,40 @@ and saw 7,148. A request that is sent to all seven replicas commits once and rai
 Members time at most 16 requests for each peer. A leader that dropped one member's forwards, and proposed
 its service requests just before they were overdue, kept those 16 in use, and nobody timed the renewal.
 Control operations now have a quota of their own.
+
+## The rules as built
+
+| Class | Contents | Path |
+|---|---|---|
+| Control | replica renewals, rotations, key ceremonies, admin changes | own queue and connection; broadcast to all members, each of which forwards and times it; first in a batch; own signing nonces and goroutines |
+| Removal | deregistrations, revocations | ahead of the host's own service requests, and of all others in every third turn |
+| Service | certificates, registrations, enrolment | turns of up to 32 requests rotate among the host with the earliest certificate expiry, the next host with at most 8 requests, and the next of all hosts |
+
+Requests of equal priority that arrive within 10 s leave in the order of the name trie, which keeps
+the resolvers' syncs small during a burst.
+
+A request is charged to the **account** of the connection that submits it: a host, or the key of an operator, admin
+or member. Connections without an enrolled key share one account, until their request proves valid and new.
+A granted [relay](../docs/relays.md) names the connection from which it has a request, and that account lies within the relay's share.
+
+| Resource of one replica | One account's share |
+|---|---|
+| Backlog: 256 MiB, at 640 bytes or more per request | as much as remains free, so at most 209,715 requests; then a refusal with a retry-after |
+| Further calls for one unanswered request | 8; a relay has 8 for the request's author and 8 for its other hosts |
+| 128 concurrent log reads, and 1,024 listings of registrations | as many as remain free |
+| Name syncs; at a relay, per key | one reply is built at a time, within the [rate limit](sync-overload.md#limits) |
+| Verification, and the window | 4 requests at once; each success adds two, and each refused or repeated request takes two away |
+| Reads, the event loop and writes; without an enrolled key, per source address | one turn for all its connections; beyond 10,000 refusals and 1,000 a second its calls wait |
+
+The limit on the window applies only while 32 or more requests are in flight. While the accounts without a backlog, served in the last 2 s, are more numerous,
+those with one divide what three round trips hold at 2,000 requests a second, and each gets at least 3. Accounts without a backlog may exceed the window by 16 together.
+
+| Resource of one replica | One granted relay's share |
+|---|---|
+| Turns for verification and the window | Direct callers have every second one, and the relays divide the others equally. |
+| Requests in flight | 64, which changes as an account's limit does, and is at least 32. A refused or repeated request keeps its slot for 100 ms. |
+| Backlog | that of one account; each of its hosts may hold as much of that as remains free |
+| Queries | 2,000 a second on a connection, where others have 200. Refusals never pause it. |
+
+A relay signs nothing. A replica signs each permanent refusal of a relayed request with its signing key, over the genesis hash, the hash of the
+request's encoding and a nonce that the host draws for the call. A temporary refusal is unsigned, since a relay could as well drop the request.

@@ -23,3 +23,17 @@ mention that an operator can release the instance. Stateful sets and failovers r
 **Cost.** Each batch with a move logs a CRL. While the members abstain, as when the only host of a small fleet dies, nothing is marked and nothing moves.
 
 **Tests.** `TestInstanceMovesOnceEveryProcessOfItsHolderIsDown` and `TestInstanceOfAHostThatHasRunSinceItsMarkDoesNotMove` in `internal/state`.
+
+## The rules as built
+
+Any host with the grant can take an instance whose holder has no live process, if its last one was marked down. The Issue or Register that
+does so deletes the holder's registrations, and **revokes the certificates of its lease**, since the holder may only be cut off.
+They count toward the new holder's [allowance](../docs/authorization.md#revocation). Its author must have seen the mark, so a request that was refused earlier moves nothing. A holder that returns is refused like any other host.
+
+A host that has never run a process is not down, and neither is one whose command has taken or renewed a lease since the mark.
+Its instances move only when their leases end, apart from those that a marked process has registered, also before state version 4. The refusal says so:
+
+```text
+instance db/db-0 belongs to host h1 for another 5h58m12s unless that renews it, or until the cluster has marked every process of that
+host down: an operator can free it now with `septet instance release db --instance db-0`
+```

@@ -45,3 +45,13 @@ One run each, on loopback with `GOMAXPROCS=3`, after `septet-fleet storm --hosts
 
 The last figure remains high. `client.RevocationList` exposes `x509.RevocationList`, which holds two structures and a
 big integer for each entry. A list of that size now takes over 40 hosts at their limit.
+
+## Limits of delivery
+
+- An agent replaces an instance's files at most once a second. After a `reload_command`, it waits 5 seconds, or a tenth of the certificate
+  lifetime if that is less, so that the server can finish its reload. The successor of a certificate that is about to expire does not wait.
+- Each instance gets its own copy of `crl.pem`, and keeps those of the last 6 seconds. At 150,000 entries that is 4.4 MB a second, and 161 instances take 1.3 s on a fast disk.
+- A replica signs a long CRL less often: twice a second at 150,000 entries, and at least once a second.
+- An entry takes 22 bytes, so the [Workload API](../docs/workloads.md#spiffe-workload-api) holds about 190,000. Only revocations and [moves](../docs/authorization.md#moves) add entries, each until its certificate
+  expires. Stopping an instance adds none. Moving all instances of a lost region adds up to three for each, so give replacements new instance IDs where you can.
+- Without a quorum, hosts ask for the CRL about once a minute.

@@ -81,6 +81,36 @@ No burst changed the view, nor did enrolling 6,000 hosts, 5,000 requests a secon
 The tuning constants of the monitor, the watches and the waste limits went from 25 to 22, those of relaying and verification included.
 Their files grew from 1,052 to 1,307 lines.
 
+## The rules as built
+
+A member times each request until it is decided. While at most eight requests of an entry replica await execution, all members
+forward and time them. Under load they do so only for control operations, and for the oldest requests that are late.
+
+| Term of the deadline | For the proposal, if all members time it | For the decision | Measured as |
+|---|---|---|---|
+| Margin | 25 ms | 25 ms | more if the decision would get under 75 ms |
+| Round trips | 1 | 2, or 3¼ after the member has sent a bundle | the time within which a quorum answers |
+| Slow steps | 3 | 5 | the member's slowest recent write, event loop delay, or commit of a decided slot less one round trip |
+| Each queued request, up to 512 | 0.25 ms | 0.25 ms | the member's own queue; beyond 64, without those that distance keeps in the window at 2,000 a second |
+
+Time during which any request is past a deadline is **lateness**, and so is a missing heartbeat. A member complains once
+lateness adds up to one proposal deadline, or ten slow steps if that is more; that budget refills in 30 s. It also complains once a request of its own, outside a bundle, has had no proposal for a deadline and a budget. With sites 20 ms apart a
+leader that stalls is replaced after about 110 ms. A view ends on f+1 complaints. After more than f view changes in quick
+succession the deadlines double with each. The first f of those leaders share one budget, which [bounds what they can add](latency-bound.md).
+
+| Observation | Reaction |
+|---|---|
+| A member forwards or proposes a malformed or badly signed request | its requests are ignored for 2 s; a complaint if it leads |
+| A member sends any invalid message | each of its connections is read at 1 MiB/s for 2 s |
+| A member forwards over 500 requests a second that add no entry, after a burst of 6,144 | it is held to 600 requests a second for a minute |
+| A member sends over 20 ceremony steps or votes on silent hosts a second that are refused, after a burst of 64 | its further ones are ignored |
+| A leader proposes more of either kind than all members together could forward, or repeats one in a batch | complaint |
+| Over one batch a second adds only its seal, after a burst of 32 | the leader holds requests that a dry run refuses, for up to 500 ms; members time those a second later |
+| Over four such batches a second, after a burst of 256, do not start with a request that was valid in the last 17 slots | complaint |
+
+From state version 3 on, a batch examines at most eight ceremony steps, votes on silent hosts and root signatures of one member that it then refuses, and refuses the rest unexamined.
+Once a batch of mostly refused requests is executed, it no longer counts as a slow step.
+
 ## Open
 
 - A leader can pad batches above 8 KiB within its allowance of waste, and starve two members. Their fetch delays the committed

@@ -37,3 +37,30 @@ Only a recipient may do that, or a member could restart the ceremony that remove
 epoch and its entries are pruned, so its bucket refills every 10 minutes.
 
 A resharing still needs every member. At state version 1 the rule does not exist, and status asks the admins instead.
+
+## The rules as built
+
+While fewer than a quorum of members have a valid certificate in the log, only admin and member
+operations execute.
+
+| Operation | Burst | Then one per |
+|---|---|---|
+| RenewTransport | 16 | the lesser of 10 s and a tenth of `certificate_lifetime` |
+| RequestResharing | 12 | 10 min |
+| RotateSigningKey, unless the schedule or the admins demand it | 12 | 48 h |
+
+From state version 3 on, a recorded loss restores every member's burst of rotations.
+RequireRotation restores the member's burst of rotations, and only a rotation that is requested after it satisfies it. Rotations, address changes, membership
+activation and PublishAuthority end the epoch; several in one batch share the boundary.
+
+A key ceremony starts at genesis, on ChangeMembership, on RefreshShares, on RequestResharing, and
+`share_refresh_interval` after the last activation. A new ceremony replaces a pending one, which a
+member may request only if it is a recipient. Its
+sharing activates, with any pending membership, at the end of the batch in which it completes. With a membership, that batch's
+time must be at most 5 s after that of the last dealing or the end of the previous round; otherwise the acknowledgements are discarded
+and that window doubles, up to 40 s. The first activation logs the root, and RenewTransport is accepted once that is published.
+
+One ChangeMembership removes at most two members and adds at most two, or as many of each as a quorum can lack, which is three
+of nine. It replaces a pending change, and an empty one cancels it. Member IDs are never reused.
+`state_version` rises only when every member's latest renewal reports support for it and no
+membership change is pending.

@@ -61,6 +61,16 @@ They now sleep nine times as long as each step took while a backlog would keep t
 **What remains.** In a profile of a whole overload, commits have under half of the processor. Handshakes have 12%, since nearly every host dials every replica, the sockets' reads and writes 17%, and the calls on the loop 13%.
 Each cancellation is a frame of its own. With 50 requests in the window, one still takes 0.7 s: every step waits for a processor behind that work.
 
+## The rules as built
+
+A replica drops a queued request once every call for it is cancelled or its connection has closed. A connection can cancel only its own calls.
+Removals and control requests are never dropped. The caller's outcome is unknown, since another replica may have forwarded the request.
+After a drop, the newest of that account's equally urgent requests go first, because the oldest would also be too late.
+
+Clients' calls hold the event loop for about 0.5 ms at a time, and their reads, writes and key exchanges use a few workers.
+Refreshes of cached names come first, then other queries, requests and new connections; each gets three times
+the resource of the next. A relay does the same by source address. Votes have no priority on the network link.
+
 ## Open
 
 - A host should not dial further replicas while the one that has accepted its requests reports a backlog, and should send its cancellations together.

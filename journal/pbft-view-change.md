@@ -67,3 +67,61 @@ connection it arrives behind the original proposal, so a slow link does not get 
 Backups verify only the checkpoint and the certificates that the new view selects. A forged one that
 loses has the effect of an omitted one. The leader verifies everything, since it must not relay a
 forgery that wins.
+
+## The rules as built
+
+A member that hears from a quorum complains about the leader when:
+
+| Condition | Delay |
+|---|---|
+| The leader's connection is down, or it has equivocated in this epoch | none |
+| The leader is silent | 500 ms; 125 ms if its view has not started |
+| No pending proposal is decided, or the view does not start | 1 s |
+| The leader sends an invalid message or signature | none |
+| The [leader monitor](leader-monitor.md#the-rules-as-built) finds it slow or censoring | a deadline and the budget; about 110 ms or more |
+| The leader complains about itself: its slots stall, or it hears no quorum | none |
+
+A complaint travels in each status message and lapses with its cause. `f+1` simultaneous complaints
+end the view. They form a certificate that every member relays, so no correct member changes views alone.
+
+Each member then sends the next leader a view change: its stable checkpoint and, as digests, its
+prepared certificates above that, and the highest slot in which it has voted. The leader fetches any payload that it lacks, picks a quorum of
+view changes whose payloads it holds, and sends them as the new view. Every member derives the same
+result from them: the highest proven checkpoint, then for each slot the certificate of the highest
+view, with null batches in the gaps and below the highest slot with a vote. These batches are not validated
+again. No proposal can therefore be decided behind one that was validated after it. Members forward their requests
+as soon as the old view ends, and the leader's proposals follow the new view at once: carried-over slots take none of its window, up to 32 slots in all.
+
+From the `f+1`-th view change in a row, each one doubles the timeouts, up to 32 times. They halve
+again while the leader stays well within the halved value.
+
+Time from the fault to the first slot that every running member executes in the new view, for
+7 members 10 ms apart, in virtual time (`go test -v -run LeaderFailureStall ./internal/consensus/pbft`):
+
+| Fault | Stall |
+|---|---|
+| Leader dies and its connections close | 0.15 s |
+| Leader dies silently, or is paused | 0.67 s, 0.57 s |
+| Leader and its successor die together | 0.67 s |
+| The successor dies as it takes over | 0.77 s |
+| Leader's disk hangs | 1.17 s |
+| Leader sends but receives nothing | 1.64 s |
+
+### Retransmission
+
+Every 100 ms, idle or not, each member sends each peer its view, its checkpoint and which of that
+peer's votes it holds. The peer replies with what is missing: the new view or complaint certificate,
+the checkpoint, commit certificates and its own votes. Payloads are not retransmitted; a member
+requests a missing one from one holder at a time. Nothing here depends on the leader.
+
+### Limits
+
+| Limit | Value |
+|---|---|
+| Members | 4 to 16 |
+| Payload | 1 MiB |
+| Checkpoint proof | 16 KiB |
+| Leader's proposals above its checkpoint | 16 |
+| Slots that a member holds above its checkpoint | 32 |
+| Replies to one peer per 100 ms | 2 status replies, 16 payloads |
+| After an invalid message | the sender is ignored for 100 ms |

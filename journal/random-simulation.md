@@ -83,3 +83,67 @@ became less strict. The first row was fixed by [a new member that replays instea
 
 The last three rows were [fixed later](bugs/testing/simulator-wrong-seeds.md), and 7324083 turned out to be the product's fault.
 Two of the 54 seeded bugs also [passed their named test](bugs/testing/seeded-bugs-survive.md).
+
+## Settings, checks and events
+
+| Setting | Effect |
+|---|---|
+| `Machine.Site`, `Network.SiteDelay`, `Network.CutLink` | a delay between sites, and links that are cut in one direction or both |
+| `Machine.BytesPerSecond` | one queue for all that a machine sends |
+| `Cluster.CoreCount` | handshakes, messages, signatures, execution and name syncs take time on the event loop or a worker; not for parallel tests |
+
+These checks run throughout every simulation:
+
+- Every replica's log, and every head that a client accepts, is a prefix of one log.
+- A lookup includes everything committed 5 s earlier, and lists exactly the registered endpoints.
+- Every transport certificate in use is in the log.
+- In a random history, a host that restarts and loses its connections takes no outdated CRL for current, and ends with valid certificates.
+- An honest replica signs one digest per phase, view and slot, cosigns only what is durable, attests
+  at least what it has cosigned, and signs nothing with a key whose votes it has lost.
+- A replica stops only after an injected disk fault, never for something that has committed.
+- A new member can read the retained log when its membership activates.
+- No entry is by a retired signing key, a revoked host or a revoked token. An honest replica drops a
+  retired key's transport certificates within 11 s.
+- Log age exceeds real time by at most twice the clock skew bound, plus one batch's maximum for each step of the clocks.
+
+### Random histories
+
+Each seed selects some of these events, and schedules them:
+
+| Kind | Events |
+|---|---|
+| Any replica | loss, reordering, late duplicates, loss of one protocol step, one-way and two-way partitions, pauses, power loss at a write or right after a signature, torn and lost writes, full disks, failed syncs, cold restarts, slow backfill |
+| At most two members | lies, twins, lasting stops, wrong clocks, and wiped, rolled-back or bit-flipped data directories |
+| Operations | key rotation, resharing, member replacement, clock steps, request bursts, revocations, hostile clients |
+
+A quarter of the seeds have faults during the first boot. For every sixteenth, leases, retention,
+rotation and resharing have periods of 10 s. Every third has fewer faults and an operator, who restarts and
+replaces members, discards their data, restores old keys, rotates and reshares as fast as `safe-to-stop` allows.
+Throughout, the CRL that a lookup announces must be the latest. After the faults:
+
+1. As many members stop as status allows. Issuance, fresh lookups and the retained log must remain.
+2. Five healthy replicas must finish every request while the other two are stopped or go on lying.
+3. All return and must converge.
+
+```sh
+internal/testing/sim/sweep/build.sh /tmp/sweep        # memoizes signature checks: a third less CPU
+/tmp/sweep -first 1000000 -count 10000        # prints each failure; about 2 CPU seconds per seed
+/tmp/sweep -first 1000123 -count 1 -log       # the faults and the replicas' logs
+```
+
+Any change to the protocol changes a seed's history, so turn each failure into a test of its own.
+
+### Recovery histories
+
+With `-relays 3`, hosts use that many relays, any of which may crash, be cut off or lie, and stay so in the liveness phase.
+
+With `-recovery`, the sweep destroys three to seven data directories under load, faults and lies, twice for every fourth seed. The survivors
+or a mirror lack the last certificates, key rotations, resharings and changes of members or roots. At most two members lie or are abandoned.
+An operator follows the [runbook](../docs/runbooks/recovery.md) with the planner of `septet recover`, and abandons some recoveries or withholds their links.
+The dropped requests, heads, links and plans are then sent again, and the abandoned members return.
+
+- Each generation has one log. It starts with a plan that the admins have signed, which undoes no committed control record.
+- A member that has signed a plan votes no more while that plan can complete.
+- The signed range covers every lost committed entry. The CRL lists every lost certificate, and no kept one.
+- No dropped request commits, and no dropped index becomes a serial number or CRL number.
+- The log replays from the genesis, a new ceremony completes, and lookups move to the recovered branch.

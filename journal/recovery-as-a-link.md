@@ -113,3 +113,52 @@ These were single runs, and are not in the test suite. Only the simulator has ru
 
 The view mark, survivors, abstention, confirmed decisions and batches proposed again in consensus; endorsements and their archives; every rule on dates; the tallies of lost values; and five files of the key directory. The records of earlier recoveries stay readable, since their branches still verify under the chain.
 [voting-after-a-recovery.md](voting-after-a-recovery.md), [truncation-at-a-recovery.md](truncation-at-a-recovery.md) and [recovery-without-silent-loss.md](recovery-without-silent-loss.md) describe the earlier mechanism.
+
+## The rules as built
+
+| The plan names | Meaning |
+|---|---|
+| Generation, parent | Its number, and the epoch and generation that it ends |
+| Kept tree | Where the log continues. A committed head proves that consensus decided it, and so do the signed reports of more than f members that have executed it. |
+| Lost size | 0, or the size up to which the admins accept the loss of confirmed entries. The larger of the two sizes is the plan's *maximum size*. |
+| Control record | The members, last member ID, admins, parameters, roots and sharing of the new epoch. No recovery undoes a committed change of these. |
+| Learners, abandoned members | The nonces of the members that vote again, and the members that take no part |
+| Other members | The members of earlier plans that changed them and whose link may exist. Usually none. |
+
+The link is the plan with the signatures of its admins, a quorum of the ended epoch, a quorum of its own members, and one of each list of other members.
+
+### What a member remembers
+
+| In its key directory | Stored before it |
+|---|---|
+| The size and root of the largest log that it has had in this generation | cosigns a batch, or releases a share for it |
+| The latest control record that it has executed | does the same |
+| The epoch chain | votes in the latest epoch, or erases a key |
+| Its promise: the last generation that it has signed, and the members of each plan since it last voted | signs a plan |
+| The signing key that the link of a recovery replaces, until that generation has a head | uses the next key |
+
+Any two quorums share a correct member. The signers of a link therefore include one that remembers each committed head, control record and epoch.
+
+| State | The member | Next |
+|---|---|---|
+| `idle` | Reports what it remembers to anyone, and fetches any tree that is proven decided. | It signs an approved plan if the conditions below hold. |
+| `promised` | Signs no vote, cosignature or attestation, and releases no share. | It stores the link and reopens. A head of state version 4 above every plan that it has signed, or of a later generation than the one that they end, shows that they cannot gather a quorum, and releases it. |
+| `applying` | Has emptied its WAL and truncated its log to the kept tree, or fetches that tree. | It pads the log to the maximum size plus two, without consensus. The state takes the plan's control record, and at least state version 4. |
+| `resuming` | Votes in the new epoch, whose leader proposes at once. It admits no service request and serves no CRL. | The first head commits the kept entries and the padding. |
+
+An abandoned member takes the same path when it returns. If that would delete entries that the plan declares lost, it stops instead, since it may hold their only copy.
+A recovery that stalls in any state is replaced by one of a higher generation.
+
+### After a loss
+
+The padding uses up every lost index, so no serial number, CRL number or bundle version appears twice. Every earlier request is superseded, and a pending key ceremony starts again.
+A loss of unknown size may have gone beyond the padding, so it replaces the root. The state then tells an earlier request by its generation, and hosts tell a dropped head, CRL or bundle by its epoch.
+The CRL lists up to 65,536 lost indexes. For a longer or unbounded loss the plan must [replace the root](../docs/roots.md). A lossless recovery changes nothing that a host can see but the epoch.
+
+### Choosing between chains
+
+Members, hosts and auditors prefer the chain with the higher generation, and never drop an epoch in which they have verified a head. No link can drop such an epoch, since a quorum has stored it.
+So only the links after the last known head can be replaced, and each party asks others for the links from there on. The links of epochs whose entries are lost stay in the chain, which refuses their heads.
+If the replacing chain lacks a key rotation or a removal, the member returns to its earlier key or role.
+
+Recoveries before state version 4 had no link. Members still serve their records, for [auditors](../docs/auditing.md#admin-recoveries).

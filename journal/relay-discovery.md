@@ -61,3 +61,11 @@ killed one, and paused the others 6 and 12 s later. None of 166,720 lookups was 
 
 A killed relay stays listed until its lease ends or its host is revoked, and its resolvers try it again after each penalty.
 A host does not use the relays of another datacenter.
+
+## The rules as built
+
+- A join token carries up to 16 relays, so a host enrols without a connection to a replica.
+- Syncs carry the relay list of the host's `datacenter`. Once the host knows any relay, they also carry those of up to three other datacenters with a replica.
+- The host ranks the relays by a hash of their names and its key, which spreads hosts evenly: two local ones first, and then remote and local ones in turn.
+  It keeps connections to the first two that work, and stores eight beside its state file.
+- It stays with a connected relay for up to two minutes after that has left the list, since every lease has lapsed after a long outage.

@@ -140,3 +140,47 @@ probably follows the burst's duration: the generator and the relays compete with
 
 A relay's connection holds about 13 kB and no goroutine, and a host's has one goroutine. Neither limits the fleet on one machine, so neither was changed. A host signed and verified a certificate for each dial,
 5.5% of its time at a start. No server reads that signature, so the host now puts its key into a constant certificate.
+
+## The rules as built
+
+A host sends each request to two relays at once, so one faulty relay delays nothing. A relay with 256 requests in progress declines the second copy; it counts at most 16 of each other host. So does one whose recent requests have all taken over a second.
+The host then offers it no copy for as long as its backlog takes, up to 10 s.
+
+A relay sends each request to f+1 replicas: those of its datacenter, and then remote ones. All relays of a datacenter choose the same, since each replica with a copy has the certificate signed.
+
+A relay has up to 2,560 requests at the replicas, and submits them as a [busy host](../docs/protocol.md) does. The others wait in a queue for each host. Hosts take
+turns, and one may have 32 requests at the replicas, and one more for each that commits, up to the capacity that is still free. A removal or an opening of an incarnation goes first if it is its host's only request. A request is dropped when its host cancels it or disconnects, unless it is a removal.
+A request that the replicas refuse as unavailable is repeated about once a second, and delays no other.
+The relay verifies each reply first, so that a lying replica cannot make hosts leave it.
+
+Members sign their refusals of a relayed request, together with a nonce that the host draws for the call. A host accepts a rejection only
+with the signatures of f+1 members. A relay's own refusal never ends a call.
+
+Admin and operator requests, status calls and polls of all members go directly to the replicas.
+
+### When relays fail
+
+Only the replicas know whether a slow relay is waiting for them. So a host whose call has stalled for 2.5 to 5 s asks them with a UDP datagram, at intervals that double from
+1 to 16 s. A replica's load is heavy while it has a backlog, the log grows by 5,000 entries a second, or it accepts 400 connections a second, and for 5 s after an outage.
+
+| The relays | A call goes to |
+|---|---|
+| One refuses the connection or sends an invalid reply | the next relay, at once |
+| Two send invalid replies or permanent refusals, or all refuse the connection | the replicas too, at once |
+| Both are silent | a third, of another datacenter, after 750 ms; four times as late if the call waits for a handshake |
+| They have no result, and f+1 replicas report a light load | the replicas too, at once. That is within 5 s of the call's start, or 10 s if two replicas lie. |
+| They have no result, and no replica answers datagrams | the replicas too, after 4 to 8 s for each relay that the host knows |
+| They have no result, and the replicas report a heavy load or no quorum, or only one or two answer | the replicas too, after a minute and up to 30 s for each relay, so that a long backlog brings few hosts at a time |
+
+The last two delays count at most 30 relays, so the longest is 16 minutes. Anyone who reaches the replicas can cause a heavy load with connections, and a certificate with less time left can then expire behind lying relays.
+The delays run from the first of the host's calls of that type that the relays have not served, or from the first attempt of a request that has timed out. Only a heavy load can make a wait exceed two thirds of the timeout of a command or a Go call,
+or of what is left of a certificate that is being renewed. While a granted relay is connected, a replica spends about a fifth of a core on other handshakes.
+Once the replicas have served a call in the relays' place, the host's calls of that type go to both for 10 s to 5 minutes, until a relay answers first.
+Retries and dials of relays spend one budget, and those of replicas another: each allows one dial a second. A host has at most three relay connections, unless it has over 1,500 requests pending.
+
+A head dates a request. If the relays' heads advance, and both the host's monotonic clock and its wall clock suggest that they are old, the host asks the replicas, unless those report an outage or a heavy load.
+
+A sync has a deadline of its own. It tries three relays, and reaches the replicas 1.5 s before it. Faulty relays therefore cause no refused lookup while the
+replicas have capacity, but they can delay a first lookup or a change by up to 5 seconds. A host first asks a replica by datagram whether to dial it. Each admits 300 addresses a second,
+until it serves 2,048 hosts, so slow relays do not bring a fleet to the replicas. After a replica has answered, syncs start at the replicas for 2.5 to 45 s, and reach the relays 1.5 s before their deadline.
+Once the replicas have confirmed an outage, a resolver asks them only every 2.5 to 45 s, so lying relays can prolong its refusals by that much. [names.md](../docs/names.md#dead-hosts) describes the fallback of heartbeats.

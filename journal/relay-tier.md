@@ -117,3 +117,22 @@ cores, a replica that serves relays before resolvers that have relays, and shedd
 
 The relays' priority and shedding at a slow relay came later: [sync-congestion.md](sync-congestion.md). Relays are not
 discovered through the log, and cannot be chained.
+
+## The rules as built
+
+### Heartbeats and CRLs
+
+Every 100 ms a relay sends each member its rows of the [heartbeats](../docs/names.md#dead-hosts) that have arrived, on a connection that carries nothing else.
+One relay forwards those of up to 160,000 processes. A member spends 0.4 µs on a row.
+
+A relay fetches each CRL once and verifies it. It keeps the changes of the last 64 lists that it has held, up to 1 MiB, and sends a host those
+since the host's own list. A host with an older list gets the whole.
+
+A host learns the number of the latest CRL from its syncs, so no relay can pass an older one for it. While its list is behind, the host reports
+`septet_agent_revocation_list_current` as 0. A relay that withholds the list costs it 1.5 s. If all its relays do, it [turns to the replicas](../docs/relays.md#when-relays-fail).
+
+### Access
+
+Names, receipts and registrations need an enrolled key. The relay asks a replica about the key of a connection at its first use, and when
+the host connects with a new key. Acknowledged heartbeats confirm the key from then on; without them the relay asks again every 30 s. It stops serving a key at most 60 s after the last confirmation, and remembers a denial for 10 s. It ignores a replica
+that is over 15 s behind its mirror. While the mirror first fills, it serves registrations on the word of any replica, and no names or receipts. Whoever has a relay's address learns the requests of its hosts and the hashes of their names.

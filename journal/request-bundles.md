@@ -47,6 +47,16 @@ A burst of 160,000 in `septet-fleet sites`, in bytes to peers per certificate:
 
 [burst-cost.md](burst-cost.md) has the times.
 
+## The rules as built
+
+An entry replica that forwards 24 or more requests at once sends them to every member, as a compressed **bundle**. Each member stores it for 2 s,
+within 8 MiB per sender, and acknowledges it to the leader. The leader waits for all acknowledgements, or for a round trip; for 500 ms after a view change a quorum's suffice. Its proposal
+to each member then refers to the bundles that this member has acknowledged, and holds the other requests. A member that has lost a
+bundle fetches the batch. Votes and the write-ahead log cover the whole batch in every case.
+
+After each batch the leader waits 0.1 ms for each of its requests, up to 60 ms and a third of its own deadline, unless it has a request that all members time.
+So from 10,000 requests a second on, batches grow to those of 60 ms.
+
 ## Open
 
 - A faulty leader can ignore the acknowledgements, and is then as slow as its link.

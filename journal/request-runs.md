@@ -34,3 +34,13 @@ Skipping the leader's lookup for a request that it has not seen would save about
 
 A host signed its first eight concurrent requests alone, so a small host that starts ten instances made every replica check nine signatures. The certificate
 requests of one loop turn now share one, and further ones wait from a backlog of four on. Other operations cannot share a signature.
+
+## The rules as built
+
+A client or a relay sends the requests of one turn of its event loop as one frame, a **run** of up to 256. Each request keeps its own call ID and is
+answered when it is done. The replies of one turn share a frame too, which holds each head once, and only those hashes of a proof that
+the previous proof lacks. Up to 32 certificate requests of one host share a signature: those of one turn, and those that wait up to 250 ms behind four unanswered ones.
+
+A replica's load is **light** while it has fewer than 64 unanswered requests, apart from those that distance keeps in the window at 4,000 a second,
+and those that a pause of up to a second explains at twice the previous rate.
+It then takes the copies of requests, and asks for a certificate's signature as soon as the request is proposed.

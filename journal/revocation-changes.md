@@ -71,3 +71,19 @@ A queue that falls behind skips lists, so the delay is one pass over the instanc
 | A copy that shares blocks (`FICLONE`) | Open. It is safe, and would remove the writes on XFS and Btrfs, but not on ext4. |
 
 Each stream of the Workload API encoded its own copy of the list. They now send the agent's bytes (31ed8ace), which a test checks and no run has timed.
+
+## The rules of the state machine
+
+An instance ID stays blocked, for all hosts, until at most a day after the enrolment of its last host ends.
+A revoked host's record leaves the state within a day of the end of its tokens. Eight bytes remain of each host key and token.
+
+A revocation ignores the instance's sequence number, so a host cannot outrun it. A new CRL is logged
+in every batch that revokes a certificate or changes the parameters, a quarter of a lifetime after the last one, and when time steps back
+before its start. A serial number leaves the CRL once both wall time and age have passed its expiry.
+
+The number of a host's certificates is bounded, which bounds the CRL. Each instance may
+hold four unexpired ones. Further ones, and those of a lease that the host has released, count toward its allowance of 8 × `max_instances`, at least 2,048,
+until they expire (rounded up by at most a quarter), and are refused beyond it. With the default grant, revoking a host lists at most 12,000.
+
+A certificate can be revoked for one `certificate_lifetime` of age. One that was issued while all
+clocks were far ahead becomes valid when that date arrives, so revoke it within that period.

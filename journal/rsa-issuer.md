@@ -120,6 +120,13 @@ GOMAXPROCS=4 septet-fleet sites --json --setup-time 4s --rsa-issuer --fault bad-
     --hosts 1000 --lookups-per-second 50000 --issuer rsa --rate 800 --instances 4000
 ```
 
+## Capacity as built
+
+A certificate costs each replica 4 ms of processor time at 2,048 bits, and several times that with more. A replica computes at most two shares at a time, or one during a backlog of other requests. Each admits 64 RSA
+requests at a time, at most half of them from one host or relay, and hosts repeat the others. Keep the bulk of a large fleet on the default issuer.
+
+With sites 20 ms apart and two liars, seven replicas on one 32-core machine sign 250 a second at the [p99 in performance.md](../docs/performance.md#latency), and at most about 360 (`tools/fleet/measure-floors rsa`, three runs).
+
 ## Open
 
 - Nobody has compared the code with the text of the paper.

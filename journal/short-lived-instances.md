@@ -23,3 +23,12 @@ half-life and needs no new field. A server that renews on time keeps the whole l
 
 Mixed lifetimes opened a hole. An instance's first four certificates are free, and the record moved its oldest ones to a page when it had 16. Twelve certificates of ten seconds would have pushed four long ones out of the
 count, again and again. The record now keeps those that expire last (`TestMixedLifetimesDoNotLiftTheBoundOnCertificates`).
+
+## The rules as built
+
+A certificate lasts for the least of `certificate_lifetime`, its grant's `max_lifetime` and what its request asks for (`--lifetime`, or `lifetime` in the agent's configuration), in whole seconds
+and at least 10. That includes the time by which it is backdated: `max_clock_skew`, or a fifth of the lifetime if that is less. A shorter lifetime leaves the [lease](../docs/authorization.md#leases) as it is.
+
+A host that has used over half of its [allowance](../docs/authorization.md#revocation), by starting thousands of short jobs, gets shorter certificates unless a request names a lifetime: half the usual one, and
+half of that for each further sixteenth of the allowance, down to 1/64 or five times `max_clock_skew`. Each renewal doubles the lifetime again, so an instance that has run for long keeps the whole.
+With the default grant and six hours, a host can start four jobs a second without end.

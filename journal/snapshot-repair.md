@@ -82,3 +82,55 @@ The p99 rises by 6 to 18 ms when seven replicas share three cores. A repair does
   snapshot was too young by both the current value and its own. Recording each past retention would need new state. A replica prunes only
   what it or a correct peer found expired, so a snapshot in the first stored bundle now counts as a replay start at any age.
 - Pruning ran only after a snapshot was saved, so a shorter retention freed nothing on a disk with no room for one. It now also runs before.
+
+## The repair of each file
+
+| File | Found by | Repair |
+|---|---|---|
+| `log/hashes-L`, `log/entries/S` | Read, scrub | The tile is fetched from peers. |
+| `log/checkpoint`, `log/journal-N` | Start | Each scrub pass rewrites them from memory. At start the log is cut to a valid prefix, and the replica catches up as a [learner](../docs/protocol.md#lost-data). |
+| `snapshots/SIZE-AGE` | Read, scrub | See [below](#snapshots). |
+| `wal` | Start | The replica continues as a learner until its key has rotated. |
+| `data-mark`, in the key directory | Start | Start corrects one flipped bit, and it is rewritten every 10 s. It lets a replica recognize [a late volume](../docs/runbooks/lost-data.md#a-volume-that-is-mounted-late). Without it a learner stays one. |
+| `log-size`, `peak-log-size` and `wal-size`, in the key directory | Start | Start corrects one flipped bit, or omits that check. The next append rewrites them. A learner without the first two signs only a recovery with a loss. |
+| `record`, in the key directory | Start, scrub | It holds the [control record and the promise](recovery-as-a-link.md#what-a-member-remembers), and is rewritten from memory. Start corrects one flipped bit. With more damage it takes the control record from the log, and the member counts as faulty in a recovery. |
+| `chain`, in the key directory | Start, scrub | It is rewritten from memory or from the data directory. It links an earlier mirror to the current keys. |
+| `recoveries`, in either directory | Start | It is ignored. It holds the records of recoveries before state version 4, and is never written. Without it, the member accepts a mirror of a branch that those have dropped. |
+| `suspect-key`, in the key directory | Start, scrub | If it is unreadable at start, the replica rotates its signing key. It is rewritten from memory. |
+| `chain` | Start, scrub | It is rewritten from memory. Start keeps the links before the damage, and takes the others from the key directory, or from peers before the replica votes. |
+| `served-head` | Start | It is ignored, and the next read of `/checkpoint` rewrites it. It keeps that checkpoint from shrinking after a restart. If a full disk refuses the write, the last stored checkpoint is served. |
+| `publication` | Start | It is ignored, and rewritten once a quorum has signed the CRLs again. It holds the CRLs and the roots for stale reads after a restart. |
+| `dropped-branch` | Never | Only its presence counts. It marks a log that has contradicted a committed head, which the log listener then withholds. |
+| `heads`, `genesis-hash` | Start; scrub for `genesis-hash` | They are rewritten from memory and from the configuration. |
+| `evidence/MEMBER.KIND` | Start, scrub | It is rewritten from memory, or at start fetched from a peer that holds the same kind of proof against that member. It stays listed meanwhile. |
+| `secrets`, in the key directory | Start, scrub | It is rewritten from memory. No peer has a copy, so start corrects one flipped bit from the checksum. With more damage, the admins must [replace the member](../docs/runbooks/replace-member.md). |
+
+The tile scrub verifies 64 tiles a second, which is 120 million entries in about 4 hours. The
+snapshot scrub reads 1 MiB/s, and ends each pass with the small files. Both pause for 10 s between passes.
+
+### Snapshots
+
+A replica saves a snapshot after about 100,000 entries, or after one entry per 32 leaves of its tries if that is more. A backlog of requests
+postpones it to 800,000. It keeps its newest snapshot and the first of each period, which is an eighth of the
+retention. Once entries are pruned, the oldest is the **replay start**, which `/snapshot` serves.
+
+| Missing snapshot | Replacement |
+|---|---|
+| Damaged, of the current period | A new snapshot of the state in memory |
+| Damaged, of an earlier period | A peer's snapshot of the same period |
+| The replay start: damaged, deleted, or never stored because the replica joined a pruned log | A peer's oldest snapshot, until one precedes every retained entry |
+| One to prune behind, after the replica has missed periods | A peer's expired snapshot that is newer than its own |
+
+A peer's snapshot is verified chunk by chunk against a quorum-signed head that is in the replica's
+own log. Peers save snapshots at different sizes. If the fetched one is before the first stored entry,
+the entries in between are fetched first, and `/first-index` decreases. If it is later, pruning moves up
+to it only once it is older than the retention. The damaged file stays until it is replaced, so
+a crash only restarts the repair. Peers are asked in turn, with a pause after each round that doubles from
+1 s to 1 minute.
+
+With seven replicas on 3 busy cores and 15 certificates a second, three repairs of a 26 MB replay start
+took 2.3–3.8 s from detection and 1.5–3.1 s of processor time. Over 15 s the p99 of issuance was 42–51 ms, against
+33–36 ms without a repair.
+
+If the newest snapshot is damaged at start, replay begins at an older one or the genesis, or the
+replica fetches the current state from peers.

@@ -56,3 +56,20 @@ needs a state of 4,000 instances.
   now also pays four times the time spent on its replies.
 - **A snapshot that did not replay was unusable for good.** After a cold restart it could be the only one, and lacked only tiles that
   the backfill then fetched. The minimum size is now derived from the missing tiles.
+
+## The rules as built
+
+A replica that is behind fetches whole batches from its peers in turn, each with a consistency proof
+to a committed head. For a long gap it asks up to four more peers for the next ranges. While it is more than 32 slots behind a proposal, it neither checks its requests nor votes for it.
+It fetches a snapshot instead if it lacks more than 500,000 entries and more than half as many as its state has leaves, or if its state cannot be
+rebuilt. It fetches both if every source has had a turn and more than f have refused the entries, or one has and
+the log has not grown for 2 s.
+
+If at most f peers announce a head, its entries may be lost. Only a learner then takes its snapshot, and a member that has its data replays.
+
+For a snapshot it takes the largest head that its peers offer, and fetches different chunks from all of them. Each
+chunk is proven against that head's seal, so a failed source costs only its own chunks. If the replica's own log is
+longer than the snapshot's, it replays the rest. It then votes, and [backfills](../docs/storage.md#backfill) the history.
+A member of a pending membership takes no step in the key ceremony until it holds the retained log. While the acknowledgement
+of a new member may count, it takes no snapshot that would skip a bundle.
+The same mechanisms [repair](../docs/storage.md#damage-and-repair) damaged tiles and snapshots.

@@ -62,3 +62,40 @@ About eight of the 48 machines of hosts were saturated throughout, and the 48 re
 | Delete the priority of relays too | A relay's round would wait behind the hosts of failed relays, and make its own hosts stale. |
 
 Eviction remains where only the host knows the cause: its own link is too slow for its replies.
+
+## The rules as built
+
+There is no bandwidth to configure. A replica or relay measures how long its replies wait for a worker, and on Linux also how long they take to arrive.
+
+| Load | Response | Effect on lookups |
+|---|---|---|
+| A relay has 1,000 resolvers | The interval is 1.1 s. | A change takes that long to appear. |
+| Replies wait for a worker | Each resolver's interval grows by its own wait, up to 2 s, as `sync_interval_seconds` shows. | The same. |
+| A reply has waited for over 500 ms in all | The next interval is at least 1.2 s. | The same. |
+| Most replies arrive over 400 ms late | The interval is 2 s. | The same. |
+| Either that, or a wait of 800 ms, with at least 2,048 resolvers | The server is saturated, and takes no further resolver except granted relays. | A host that no server takes refuses lookups. |
+
+So a fleet of over 10,000 hosts needs [relays](../docs/relays.md). A resolver whose own link is too slow for its replies evicts the three quarters of its names that it has used least recently.
+A lying server can slow its own resolvers in these ways, but cannot make an answer older than 5 seconds.
+
+A resolver of 100 services receives these kB/s, without TLS, in `go run ./tools/syncmodel`.
+
+| Name changes a second | 15 | 270 | 3,000 |
+|---|---|---|---|
+| Every 800 ms | 2.3 | 7.7 | 22 |
+| Every 2 s | | 4.8 | 12 |
+
+### Limits
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Names cached by a resolver | 4,095, with 50,000 endpoints beside those of the largest name | absent names that were used once are evicted first, then other absent names, then the least recently used |
+| Idle time of a cached name | 10 minutes; 30 s if absent; less on a slow link | evicted |
+| New names per resolver | 256 a sync, 10,000 a second, 4,096 waiting | refused; cached names are unaffected |
+| Watches per resolver | 2,048 | refused |
+| One reply | 16 MB, or about 500,000 endpoints | refused; this bounds `LookupAll`, and no mirror |
+| Syncs of one host at one server | about 500 or 10 MB a second, enough for 400 resolvers | refused with a retry delay |
+| DNS connections over TCP | 1,024 or a sixteenth of the file limit; idle for 10 s | the busiest source loses its oldest one; closed |
+
+`agent.mirror_names` holds every name, for a host that uses more than the cache holds. At 1,000,000
+instances it receives 31 MB when it starts, and its trie takes about 400 MB.

@@ -53,3 +53,11 @@ append path (b047d35). Six alternating pairs on a busy machine, p99 in ms, witho
 any length but 1 for corruption, and replaces the file. Starting it on seven upgraded data directories erased two
 committed entries, one of them with a receipt, and left seven learners. With the salt before the header it exits with
 `format version is 2, expected 1`, and no file of the data or key directory changes.
+
+## The format
+
+A write-ahead log is a sequence of frames, one per append: a 4-byte magic, the payload's
+length, its CRC-32C, a CRC-32C of those 12 bytes and the frame's 8-byte file offset, and the
+payload. A payload is a list of records with 4-byte lengths. The first frame holds the version, 2, and then an
+8-byte salt with the header. The salt is random, and each rewrite of the file adds 1. It is the magic and the header CRC's initial value in all later frames, so no record
+can imitate one. The first frame uses `f7 57 41 4c` and 0. An empty frame marks the end.

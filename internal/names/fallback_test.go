@@ -148,7 +148,7 @@ func TestStaleLookupsDoNotAbortASlowSyncAfterUnresponsiveRelays(t *testing.T) {
 	}
 }
 
-// A relay that reaches no replica can confirm no key, so docs/names.md requires a replica for an uncached name.
+// A relay that reaches no replica can confirm no key, so a stale lookup of an uncached name needs a replica.
 func TestNewResolverBehindARelayNeedsOneReplicaForAStaleLookup(t *testing.T) {
 	f, _ := newRelayFixture(t, 1)
 	query := names.Query{Service: "db", AllowStale: true}

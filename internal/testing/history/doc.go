@@ -1,5 +1,5 @@
 // Package history defines the record of what clients sent and received, and checks such records
-// against Septet's promises. docs/chaos.md specifies the record.
+// against Septet's promises. README.md specifies the record.
 //
 // Invariants: the checker shares no code with the system. It is written from the manual and public
 // standards, and imports only the standard library and golang.org/x/mod. It trusts only the genesis

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// A Promise names a group of checks. docs/chaos.md defines each.
+// A Promise names a group of checks. README.md defines each.
 type Promise string
 
 // The promises.

@@ -17,7 +17,7 @@ The error is true, and the next call succeeds. `client.TestKnownBugStaleReplicaF
 **Failed attempts at that.**
 - Treating every first head as old, so that f+1 members confirm it, made that call commit. But a host that reaches only the two replicas of its site
   then waits for two timeouts of 2 s and a later batch before its first request. The first request of every process also waits for three dials in a row, which a loaded replica cannot decline.
-- On paper, a limit of 500 ms for that confirmation: two silent members would use it up, against a [bound](../../../docs/latency-bound.md) of 158 ms.
+- On paper, a limit of 500 ms for that confirmation: two silent members would use it up, against a [bound](../../latency-bound.md) of 158 ms.
 - On paper, signing again if the log's age is further past the expiry than the call has lasted: a step of the clocks would make that commit twice.
 - Polling all members at once before the first request, as `Execute` does, also made that call commit. A new client then dialled 7 times, not 3, and a loaded replica
   can decline none of those dials. Such dials [have overloaded the replicas before](../../release-comparison.md), so a restart of the fleet would risk more than this true error costs. That was not measured.

@@ -1,12 +1,12 @@
 # What two faulty replicas can add to a request
 
 This page derives the bound for a light load and five correct members that keep up; it omits processing time.
-[A search in the simulator](testing.md#the-worst-case) tests it.
+[A search in the simulator](../docs/testing.md#the-worst-case) tests it.
 
 | Symbol | Meaning | Sites 20 ms apart |
 |---|---|---|
 | R | round trip between two sites | 22 ms |
-| P | the [leader's deadline](protocol.md#a-slow-or-censoring-leader) for a proposal, and its budget of lateness | 55 ms |
+| P | the [leader's deadline](leader-monitor.md#the-rules-as-built) for a proposal, and its budget of lateness | 55 ms |
 | D | its deadline for a decision | 80 ms; 110 ms once a stall has filled the queues |
 | H | time after which a signing session gets a competitor: 2R + 15 ms | 59 ms |
 
@@ -40,7 +40,7 @@ timeouts that it has caused, which halve every minute, cost less than a correct 
 ## Outside the bound
 
 - A slow write or event loop adds three times its duration to P, five times to D, and up to ten times to the budget.
-- A faulty replica can draw 8 MiB/s of [state sync](storage.md#backfill) from each member. Links must have room for two of those,
+- A faulty replica can draw 8 MiB/s of [state sync](../docs/storage.md#backfill) from each member. Links must have room for two of those,
   and for whatever valid messages it sends.
 - A prepared certificate in the last of a member's 32 slots makes a new leader's first proposal wait for 2R.
 - With two faulty replicas every correct one is needed, so a pause of any of them delays requests.
