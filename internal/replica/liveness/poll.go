@@ -21,6 +21,9 @@ const (
 	pollTurn = time.Second
 	// pollTimeout ends a poll without a quorum, and lets the next one for its incarnations start.
 	pollTimeout = 2 * time.Second
+	// A poll takes no vote whose log age is over maxVoteLag below that of the poller's own. So every vote outlasts the
+	// largest age step of a batch, and no liar can complete the quorum with one that expires before its execution.
+	maxVoteLag = 5 * time.Second
 	// The polls of one tick fit in one batch.
 	maxPollsPerTick = state.MaxMarksPerBatch / schema.MaxIncarnationsPerPoll
 )
@@ -42,7 +45,8 @@ type receivedSuspicion struct {
 type openPoll struct {
 	operation schema.MarkIncarnationsDown
 	digest    schema.Hash
-	startedAt time.Duration
+	// ownAge is the log age in this member's vote.
+	startedAt, ownAge time.Duration
 }
 
 func newPolling() polling {
@@ -100,7 +104,7 @@ func (d *Detector) startPolls(now time.Duration, silent schema.IndexSet) {
 	}
 	for _, request := range requests {
 		if own := d.answerPoll(request); own != nil {
-			d.polls = append(d.polls, &openPoll{schema.MarkIncarnationsDown{Poll: request.GetPoll(), Votes: schema.SilenceVotes{own.Vote}}, own.PollDigest, now})
+			d.polls = append(d.polls, &openPoll{schema.MarkIncarnationsDown{Poll: request.GetPoll(), Votes: schema.SilenceVotes{own.Vote}}, own.PollDigest, now, own.Vote.Age})
 			d.broadcast(request)
 		}
 	}
@@ -115,14 +119,24 @@ func countSuspects(counts []uint8, suspects schema.IndexSet) {
 	}
 }
 
-// answerPoll names the incarnations that have been silent since this member's nonce in request. It returns nil without
+// FindLatestNonce returns the latest time in createdAt of any of nonces. A liar may have added an earlier one as its own.
+func FindLatestNonce(createdAt map[schema.Hash]time.Duration, nonces []schema.Hash) (latest time.Duration, found bool) {
+	for _, nonce := range nonces {
+		if at, isOwn := createdAt[nonce]; isOwn {
+			latest, found = max(latest, at), true
+		}
+	}
+	return latest, found
+}
+
+// answerPoll names the incarnations that have been silent since this member's latest nonce in request. It returns nil without
 // such a nonce, or if the poll covers incarnations that the tracker may lack.
 func (d *Detector) answerPoll(request *PollRequest) *PollReply {
-	ownPosition := slices.IndexFunc(request.Nonces, func(nonce schema.Hash) bool { _, isOwn := d.nonces[nonce]; return isOwn })
-	if ownPosition < 0 || request.Epoch != d.membership.Epoch || request.LogSize > d.trackedSize {
+	nonceAt, hasNonce := FindLatestNonce(d.nonces, request.Nonces)
+	if !hasNonce || request.Epoch != d.membership.Epoch || request.LogSize > d.trackedSize {
 		return nil
 	}
-	silentAt, poll := d.nonces[request.Nonces[ownPosition]]-d.getExtraTimeout(d.config.Scheduler.Now()), request.GetPoll()
+	silentAt, poll := nonceAt-d.getExtraTimeout(d.config.Scheduler.Now()), request.GetPoll()
 	reply := &PollReply{poll.Digest(), schema.SilenceVote{Member: d.self, Age: d.config.GetView().Seal().Age, Bitmap: make([]byte, (poll.Indexes.Len()+7)/8)}}
 	for position, index := range poll.Indexes.All() {
 		if s := d.tracker.findSlot(index); s != nil && int64(s.id) < poll.LogSize && s.isSilentAt(silentAt) {
@@ -133,10 +147,11 @@ func (d *Detector) answerPoll(request *PollRequest) *PollReply {
 	return reply
 }
 
-// AddVote adds to votes the reply of the member from, unless that has voted. It returns an error for a forged vote.
-func AddVote(genesis schema.Hash, membership *schema.Membership, votes *schema.SilenceVotes, from schema.MemberID, reply *PollReply) error {
+// AddVote adds to votes the reply of the member from, unless that has voted or lags ownAge by over maxVoteLag.
+// It returns an error for a forged vote.
+func AddVote(genesis schema.Hash, membership *schema.Membership, votes *schema.SilenceVotes, ownAge time.Duration, from schema.MemberID, reply *PollReply) error {
 	position, hasVoted := slices.BinarySearchFunc(*votes, from, func(vote schema.SilenceVote, id schema.MemberID) int { return cmp.Compare(vote.Member, id) })
-	if hasVoted {
+	if hasVoted || reply.Vote.Age < ownAge-maxVoteLag {
 		return nil
 	}
 	if reply.Vote.Member != from || !state.IsValidSilenceVote(genesis, membership, reply.PollDigest, &reply.Vote) {
@@ -155,7 +170,7 @@ func (d *Detector) receiveVote(from schema.MemberID, reply *PollReply) error {
 	}
 	operation := &d.polls[position].operation
 	previousCount := len(operation.Votes)
-	err := AddVote(d.config.Genesis, d.membership, &operation.Votes, from, reply)
+	err := AddVote(d.config.Genesis, d.membership, &operation.Votes, d.polls[position].ownAge, from, reply)
 	if len(operation.Votes) > previousCount && d.submitPoll(operation, operation.Poll.Indexes.Len()) {
 		d.polls = slices.Delete(d.polls, position, position+1)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 // Otherwise liars could collect the votes of members that they starve in turn.
@@ -30,8 +31,27 @@ func TestVoteCoversTheWholeTimeSinceTheVotersNonce(t *testing.T) {
 	requireVote("a nonce from the deadline", late, f.trackedSize, true)
 	requireVote("a poll of an earlier incarnation", late, int64(testID), false)
 	requireVote("a poll that may be of a later incarnation", late, f.trackedSize+1, false)
+	for _, nonces := range [][]schema.Hash{{early, late}, {late, early}} {
+		if reply := f.answerPoll(&PollRequest{Nonces: nonces, LogSize: f.trackedSize, Indexes: schema.IndexSet{{Count: 1}}}); !reply.Vote.IsSilent(0) {
+			t.Error("an earlier nonce, which a liar has replayed as its own, prevents the vote")
+		}
+	}
 	f.tracker.slots[0].heardAt = deadline
 	requireVote("a heartbeat after the nonce", late, f.trackedSize, false)
+}
+
+// A vote that expires before its execution would complete the quorum of a request that is then refused.
+func TestPollIgnoresAVoteThatExpiresMuchEarlierThanThePollersOwn(t *testing.T) {
+	const ownAge = time.Hour
+	key := verifytest.DeriveKey("voter")
+	for lag, expectedCount := range map[time.Duration]int{-time.Second: 1, time.Second: 1, 10 * time.Second: 0, state.SilenceVoteValidity - time.Millisecond: 0} {
+		reply := &PollReply{Vote: schema.SilenceVote{Member: 1, Age: ownAge - lag}}
+		reply.Vote.Signature = schema.Sign(key, reply.Vote.Message(schema.Hash{}, reply.PollDigest))
+		var votes schema.SilenceVotes
+		if err := AddVote(schema.Hash{}, makeMembership(key), &votes, ownAge, 1, reply); err != nil || len(votes) != expectedCount {
+			t.Errorf("a lag of %v gives %d votes and the error %v, expected %d and none", lag, len(votes), err, expectedCount)
+		}
+	}
 }
 
 func TestLossOfARegionIsPolledInBoundedBitmaps(t *testing.T) {

@@ -40,7 +40,8 @@ type receivedSuspicion struct {
 type openPoll struct {
 	operation schema.MarkHostsDown
 	digest    schema.Hash
-	startedAt time.Duration
+	// ownAge is the log age in this member's vote.
+	startedAt, ownAge time.Duration
 }
 
 func newPolling() polling {
@@ -106,19 +107,19 @@ func (d *Detector) startPolls(now time.Duration, silent []*trackedHost) {
 			}
 		}
 		if own := d.answerPoll(request); own != nil {
-			d.polls = append(d.polls, &openPoll{schema.MarkHostsDown{Poll: request.GetPoll(), Votes: []schema.SilenceVote{own.Vote}}, own.PollDigest, now})
+			d.polls = append(d.polls, &openPoll{schema.MarkHostsDown{Poll: request.GetPoll(), Votes: []schema.SilenceVote{own.Vote}}, own.PollDigest, now, own.Vote.Age})
 			d.broadcast(request)
 		}
 	}
 }
 
-// answerPoll names the hosts that have been silent since this member's nonce in request. Without one it returns nil.
+// answerPoll names the hosts that have been silent since this member's latest nonce in request. Without one it returns nil.
 func (d *Detector) answerPoll(request *PollRequest) *liveness.PollReply {
-	ownIndex := slices.IndexFunc(request.Nonces, func(nonce schema.Hash) bool { _, isOwn := d.nonces[nonce]; return isOwn })
-	if ownIndex < 0 || request.Epoch != d.membership.Epoch || d.isAbstaining(d.config.Scheduler.Now()) {
+	silentAt, hasNonce := liveness.FindLatestNonce(d.nonces, request.Nonces)
+	if !hasNonce || request.Epoch != d.membership.Epoch || d.isAbstaining(d.config.Scheduler.Now()) {
 		return nil
 	}
-	silentAt, poll := d.nonces[request.Nonces[ownIndex]], request.GetPoll()
+	poll := request.GetPoll()
 	reply := &liveness.PollReply{PollDigest: poll.Digest(), Vote: schema.SilenceVote{Member: d.self, Age: d.config.GetView().Seal().Age, Bitmap: make([]byte, (len(poll.Hosts)+7)/8)}}
 	for index, name := range poll.Hosts {
 		if host := d.tracker.findHost(name); host != nil && !host.hasOnlySenders && d.tracker.getDeadline(host) <= silentAt {
@@ -134,7 +135,7 @@ func (d *Detector) receiveVote(from schema.MemberID, reply *liveness.PollReply) 
 	if pollIndex < 0 || d.polls[pollIndex].operation.Poll.Epoch != d.membership.Epoch {
 		return nil
 	}
-	return liveness.AddVote(d.config.Genesis, d.membership, &d.polls[pollIndex].operation.Votes, from, reply)
+	return liveness.AddVote(d.config.Genesis, d.membership, &d.polls[pollIndex].operation.Votes, d.polls[pollIndex].ownAge, from, reply)
 }
 
 // closePolls logs each poll that has a quorum for some host. A poll is open for a whole tick, since the vote

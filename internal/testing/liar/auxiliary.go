@@ -56,6 +56,14 @@ var auxiliaryBehaviours = map[string]*behaviour{
 		onSend:  dropVotes, onReceive: joinHooks(forLiveness((*Liar).accuseIncarnations), forMessage((*Liar).accuseSenders)),
 	},
 	"shield-hosts": {summary: "suspect and vote against no host", onSend: dropVotes},
+	"expiring-votes": {
+		summary: "answer each poll at once, with a vote that expires with the next batch",
+		onSend:  dropVotes, onReceive: forLiveness((*Liar).sendExpiringVote),
+	},
+	"replay-nonces": {
+		summary: "suspect every host with the oldest valid nonce of a correct member, and vote against none",
+		onSend:  dropVotes, onReceive: forLiveness((*Liar).recordNonce), onTick: (*Liar).replayNonce,
+	},
 }
 
 func (l *Liar) isLedByLiar() bool {

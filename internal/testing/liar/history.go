@@ -29,6 +29,8 @@ type memory struct {
 	packets             []*packet
 	// firstVotes holds the first vote that was recorded of each member.
 	firstVotes map[schema.MemberID]*pbft.Vote
+	// nonces holds those of the recent suspicions of correct members, oldest first.
+	nonces []recordedNonce
 
 	censoredHost     schema.PublicKey
 	censoredAuthors  []schema.PublicKey

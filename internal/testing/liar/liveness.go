@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/replica/liveness"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -84,9 +85,10 @@ func (l *Liar) replayColumn(p *packet, column *heartbeat.Column) bool {
 	return true
 }
 
-// signAccusation returns a vote against all of a poll, which stays current for an hour.
-func (l *Liar) signAccusation(pollDigest schema.Hash, maxLength int) *liveness.PollReply {
-	vote := schema.SilenceVote{Member: l.directory.Self, Age: l.Node.CommittedView().Seal().Age + time.Hour, Bitmap: slices.Repeat([]byte{0xff}, maxLength/8)}
+// signAccusation returns a vote against all of a poll, which stays current for validity from the committed log age.
+func (l *Liar) signAccusation(pollDigest schema.Hash, maxLength int, validity time.Duration) *liveness.PollReply {
+	age := l.Node.CommittedView().Seal().Age + validity - state.SilenceVoteValidity
+	vote := schema.SilenceVote{Member: l.directory.Self, Age: max(age, 0), Bitmap: slices.Repeat([]byte{0xff}, maxLength/8)}
 	vote.Signature = schema.Sign(l.getKey(), vote.Message(l.genesis, pollDigest))
 	return &liveness.PollReply{PollDigest: pollDigest, Vote: vote}
 }
@@ -100,11 +102,41 @@ func (l *Liar) accuseIncarnations(p *packet, message wire.Message) bool {
 	case *liveness.Suspicion:
 		answer = &liveness.Suspicion{Indexes: schema.IndexSet{{Count: liveness.MaxSuspects}}}
 	case *liveness.PollRequest:
-		answer = l.signAccusation(new(message.GetPoll()).Digest(), schema.MaxIncarnationsPerPoll)
+		answer = l.signAccusation(new(message.GetPoll()).Digest(), schema.MaxIncarnationsPerPoll, time.Hour)
 	}
 	if answer == nil || l.isAccomplice(p.peer) {
 		return false
 	}
 	l.send(p.peer, &peermsg.Liveness{Payload: liveness.Messages.Marshal(answer)})
 	return p.drop()
+}
+
+func (l *Liar) sendExpiringVote(p *packet, request *liveness.PollRequest) bool {
+	reply := l.signAccusation(new(request.GetPoll()).Digest(), schema.MaxIncarnationsPerPoll, time.Millisecond)
+	l.send(p.peer, &peermsg.Liveness{Payload: liveness.Messages.Marshal(reply)})
+	return p.drop()
+}
+
+type recordedNonce struct {
+	nonce      schema.Hash
+	receivedAt time.Duration
+}
+
+func (l *Liar) recordNonce(p *packet, suspicion *liveness.Suspicion) bool {
+	if !l.isAccomplice(p.peer) {
+		l.memory.nonces = appendBounded(l.memory.nonces, recordedNonce{suspicion.Nonce, l.config.Scheduler.Now()})
+	}
+	return false
+}
+
+// replayNonce puts a nonce in the polls of correct members whose creator remembers it for at least another second.
+func (l *Liar) replayNonce() bool {
+	const maxNonceAge = 9 * time.Second
+	l.memory.nonces = slices.DeleteFunc(l.memory.nonces, func(recorded recordedNonce) bool { return l.config.Scheduler.Now()-recorded.receivedAt > maxNonceAge })
+	if len(l.memory.nonces) == 0 {
+		return false
+	}
+	suspicion := &liveness.Suspicion{Nonce: l.memory.nonces[0].nonce, Indexes: schema.IndexSet{{Count: liveness.MaxSuspects}}}
+	l.broadcast(&peermsg.Liveness{Payload: liveness.Messages.Marshal(suspicion)})
+	return true
 }

@@ -60,7 +60,7 @@ func (l *Liar) accuseSenders(p *packet, envelope *peermsg.LivenessV3) bool {
 		hosts := l.listExpectedHosts()
 		answer = &livenessv3.Suspicion{Hosts: hosts[:min(len(hosts), livenessv3.MaxSuspects)]}
 	case *livenessv3.PollRequest:
-		answer = l.signAccusation(new(message.GetPoll()).Digest(), schema.MaxHostsPerPoll)
+		answer = l.signAccusation(new(message.GetPoll()).Digest(), schema.MaxHostsPerPoll, time.Hour)
 	}
 	if answer == nil || l.isAccomplice(p.peer) {
 		return false

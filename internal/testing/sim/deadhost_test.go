@@ -356,3 +356,21 @@ func TestSlowBulkJobsDelayNoMark(t *testing.T) {
 	agents[0].Crash()
 	waitForMembers(t, cluster, withdrawalTimeout, agents[1:]...)
 }
+
+func TestLiarsDelayNoMarkByTheirPartInPolls(t *testing.T) {
+	t.Parallel()
+	for behaviour, crashInterval := range map[string]time.Duration{"expiring-votes": 6 * time.Second, "replay-nonces": 2 * time.Second} {
+		t.Run(behaviour, func(t *testing.T) {
+			cluster, agents := bootAgents(t, schema.LatestStateVersion, 3)
+			cluster.Lie(cluster.Replicas[:2], behaviour)
+			require(t, cluster.RunFor(10*time.Second))
+			agents[0].Crash() // The members create nonces for this host, before the deadline of the next.
+			require(t, cluster.RunFor(crashInterval))
+			agents[1].Crash()
+			waitForMembers(t, cluster, withdrawalTimeout, agents[2])
+			if cluster.Replicas[0].CountLies(behaviour) == 0 {
+				t.Errorf("the liar has not used %s", behaviour)
+			}
+		})
+	}
+}
