@@ -1,6 +1,6 @@
 # A cloned host replaces the original's endpoint
 
-**Found by.** A reviewer of the known issues.
+**Found by.** A review of the known issues.
 
 **How it shows.** A clone with the original's host key and instance IDs registers its own address, and the log accepts that.
 The agents [detect the conflict](../../endpoint-conflicts.md) and become unready, and the endpoint alternates between them.

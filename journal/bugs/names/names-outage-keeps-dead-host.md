@@ -1,6 +1,6 @@
 # A dead host stayed in DNS for 42 s after an outage
 
-**Found by.** A reviewer of [the earlier fix](names-restarts-keep-dead-host.md), in the simulator.
+**Found by.** A review of [the earlier fix](names-restarts-keep-dead-host.md), in the simulator.
 
 **How it showed.** After 3 s without a quorum, or a change from nine members to seven, no host was marked for 42 s.
 
