@@ -56,3 +56,14 @@ Wrong guess: that a healthy cluster refuses nothing. Members race to submit the 
 Their refusals are left out, as are the codes that a correct host overcomes by itself.
 
 A relay's load is counted at the replicas, from its heartbeat rows and requests. A relay's own figures are on its `/metrics`, but an untrusted relay should not be the source of the view that finds a bad one.
+
+## Limits as built
+
+| Part | Meaning | Limit |
+|---|---|---|
+| Hosts | `up` has a process that sends heartbeats, `down` is [marked down](../docs/names.md#dead-hosts), `idle` has no such process | the 100 largest datacenters, and `_other` |
+| Overdue | the certificate of a running process has less than a quarter of its lifetime left | all are counted; the 100 that expire first are listed. One from before the replica's start counts later if its endpoint has changed since |
+| Refusals | the latest for each instance and request type, of validly signed requests by known keys, for 30 minutes | each replica keeps 16 for each of 4,096 hosts, and lists 200; a restart clears them |
+| Relays | the processes whose heartbeats each forwards, and its requests | 2,000 |
+
+The counts of a million instances are up to 20 seconds old, and those of a smaller fleet proportionally less, down to a second.

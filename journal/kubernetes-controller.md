@@ -81,6 +81,13 @@ conda-forge's newest Kubernetes is 1.34.3, so CI runs `v1alpha1`, and checks the
 
 A second reading of the election, the join and the RSA issuer found [one bug](bugs/endpoints/kubernetes-successor-with-outdated-watch.md), and no way to another namespace's identity.
 
+## Limits as built
+
+- The standby takes over within 2 s if the leader is stopped, 9 s if it dies, and 7 s if it loses its route to the replicas.
+- A namespace gains an instance only while it holds fewer than remain free. The same rule divides six times as many unexpired
+  certificates, counted since the last failover.
+- If the controller starts while an RSA root cannot sign, that root's CRL is missing until it can.
+
 ## Open
 
 - Make `v1` the default of CI once conda-forge has Kubernetes 1.37.

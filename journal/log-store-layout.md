@@ -138,3 +138,14 @@ These are renewals. A batch that also changes a name adds 32 incompressible byte
 An append of one certificate and its seal, at 270 a second, takes 0.42 ms at p50 and 1.1 ms at p99
 on the idle machine, and 1.7 ms and 12–19 ms at a load average near 100. The HTTP handler serves
 310,000–610,000 entries/s with their hash tiles, or 150,000–280,000 with gzip.
+
+## Limits
+
+| Limit | Value |
+|---|---|
+| Entry | 65,535 bytes |
+| Log | 2^43 entries |
+| Write-ahead log record | 2 MiB |
+| Entries awaiting `Maintain` | 128 MiB; then an append runs it |
+| Tile requests in progress | 256, with 64 MiB of responses and 30 s each; one address gets at most half |
+| Snapshot downloads in progress | 3, with 10 minutes each; one address gets at most 2 |

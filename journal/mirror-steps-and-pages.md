@@ -54,3 +54,17 @@ processor, bounds a fill: about 3 s.
 | Two workers for replies | one for each core of a relay | a relay has that many |
 | 2^19 changes in a mirror's reply | 40,000 a second in a burst | new; beyond it the mirror fills again |
 | 4 million stored selectors, 65,536 pending syncs | 1 million and 5,000 on a relay of two cores | none |
+
+## The rules as built
+
+Each run verifies and adds what is new, so run it from a timer. The directory has the
+[paths of the log listener](../docs/formats.md#http-api), and any static web server can serve it. It is complete
+at every instant, refuses a head that contradicts its own, and never prunes. It checks hashes and
+signatures only; `septet audit --once --skip-members --log /srv/septet-log` replays it. `--repair` verifies the older files too
+and replaces damaged ones. A damaged bundle that every source has pruned is renamed to `*.damaged`, and the
+mirror then starts after it. If a source that may have a missing bundle is down, the run stores the rest and exits with 4, and later
+runs ask for that bundle again. `log get` and `log prove` then also exit with 4. During a run, `snapshot.next` holds the snapshot for the new head.
+A mirror that does not start at entry 0 keeps its earliest snapshot as `snapshot.first`, for auditors, and the partial bundle before a gap as `<bundle>.last`.
+
+A run exits with 4 unless five members attest that it got the latest head. It stores what the sources serve all the
+same, so it works during an outage. `--skip-members` omits that check, as a mirror of a mirror must.

@@ -35,3 +35,18 @@ The counts behind the list are a derived index, not records, so an endpoint cost
 
 Widening the window until it holds local endpoints was also considered. When a datacenter restarts, its 13,000 hosts
 would all widen about 30 services at once: an estimated 4.7 GB, or 17 s of all seven links.
+
+## DNS answers as built
+
+- **Datacenter.** Endpoints in the host's datacenter come first, and have SRV priority 0 against 1.
+  Addresses rotate with the query ID. Caches may shuffle them, so a service that matches `agent.local_services`
+  gives only its local endpoints while it has any.
+- **Large services.** A service with more than 48 endpoints gives only those in the host's datacenter. If those are more than 48 too,
+  each host gets its own evenly drawn subset of 32, which seldom changes unless one of its endpoints does. If they are fewer than 16, up to 32 remote ones are added.
+  The same holds for a named port or an alias, which before state version 4 gives 32 from all datacenters. A subset never hides the endpoints that `local_services` needs,
+  or an address family: up to 32 endpoints of a missing one are added, in SRV answers too.
+- **Truncation.** A UDP response has at most 1,232 bytes, or 512 without EDNS. Additional records
+  are dropped first. If the answers do not fit, the response has as many as do and the TC flag.
+- **Stale zone.** Past the deadline, its answers have TTL 0 and extended error 3 or 19. They are
+  signed, but can be arbitrarily old. A cached name needs no replica, and another name needs one.
+  [`agent.serve_stale_until`](../docs/runbooks/lost-datacenter.md) gives such answers under the usual names.

@@ -51,3 +51,11 @@ Both models and all seven mutants take 29 s on a loaded machine.
 
 The freshness mutant worth knowing is `MEMBERSHIP_BEFORE`: for a boundary head, attestations by the
 members that signed it prove nothing, because the next epoch commits without a quorum of them.
+
+## Sizes of the models
+
+| Model | Property | States | Mutants that must fail |
+|---|---|---|---|
+| `epoch.pml` | Agreement across three views and an epoch boundary | 2,529,525 | 4 |
+| `freshness.pml` | A head accepted as fresh covers every head committed before the nonce | 776,492 | 3 |
+| `recovery/` | An [admin recovery](../docs/protocol.md#admin-recovery) loses no head without a signed loss, undoes no control record, and can always complete | 7,055,109 | 24 |

@@ -40,3 +40,14 @@ timed the heartbeat. The test of this property uses simulated time, since a real
 
 **Cost.** Restarting in member order makes each new leader the next to stop, so seven view changes instead of
 one. At about 60 ms each, ordering the restarts is not worth a flag.
+
+## The rules as built
+
+`safe-to-stop` waits until a quorum and one spare would remain, which is all six others of seven. A
+member counts if it admits requests, is [healthy](../docs/operations.md#health), knows the deadlines of the [hosts' heartbeats](../docs/names.md#dead-hosts), and is heard to vote by four
+others. The spare covers one member that lies about itself or fails meanwhile. To proceed while a member is
+down, pass `--spare 0`. The command takes no lock, so two scripts at once can each be told to proceed.
+
+On SIGTERM a replica finishes its disk writes, closes its connections and exits with 0. Its clients move to another replica.
+If it was the leader, the others replace it at once: `septet name register` returned 51 to 75 ms after the signal, in five
+runs on the loopback of a busy 32-core machine.
