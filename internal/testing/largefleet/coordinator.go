@@ -31,8 +31,9 @@ type coordinator struct {
 	machines, shards []*link
 	checker          *checker
 	outbox           receiptBatch
-	// samples holds the latest usage of each machine.
-	samples map[string]*machineUsage
+	// samples holds those of each machine in the current phase, and progress the latest of each shard that has no result yet.
+	samples  map[string][]*machineUsage
+	progress map[string]shardProgress
 }
 
 type participant struct {
@@ -48,7 +49,7 @@ func runCoordinator(ctx context.Context, options *Options, phases []phase) error
 	defer listener.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &coordinator{Options: options, listener: listener, hellos: make(chan participant), samples: map[string]*machineUsage{}}
+	c := &coordinator{Options: options, listener: listener, hellos: make(chan participant), samples: map[string][]*machineUsage{}, progress: map[string]shardProgress{}}
 	if err := c.loadState(); err != nil {
 		return err
 	}
@@ -203,7 +204,12 @@ func (c *coordinator) handleUpdate(update *message) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if update.Usage != nil {
-		c.samples[update.Usage.Name] = update.Usage
+		c.samples[update.Usage.Name] = append(c.samples[update.Usage.Name], update.Usage)
+	}
+	if progress := update.Progress; progress != nil && progress.IsFinished {
+		delete(c.progress, update.Name)
+	} else if progress != nil {
+		c.progress[update.Name] = *progress
 	}
 	if batch := update.Receipts; batch != nil {
 		c.applyReceipts(batch)

@@ -39,6 +39,8 @@ const (
 type simulatedHost struct {
 	*host.Host
 	number int32
+	// lastOutcomeAt is the time in its phase at which the latest request for a certificate has ended.
+	lastOutcomeAt time.Duration
 	// dependencies holds the services that a host with a resolver looks up, most used first.
 	dependencies []int
 	// unseenRevocations holds the instances whose revocation of this phase the host's CRL does not list yet.

@@ -72,7 +72,7 @@ func (s *shard) requestCertificate(i *instance, e event) {
 		if e.kind == quietRenewalEvent {
 			outcomes = &s.result.QuietRequests
 		}
-		*outcomes = append(*outcomes, s.newOutcome(e.at, err))
+		*outcomes, h.lastOutcomeAt = append(*outcomes, s.newOutcome(e.at, err)), s.getElapsed()
 		finish()
 	}
 	h.RenewCertificate(scope, issue, handleResult)

@@ -25,7 +25,7 @@ const (
 //	shard:      Name ->  <- Setup, Receipts
 //	each phase: prepared, LiveHeap ->  <- Start;  from shards: Result ->;  to machines: <- finished;  Usage ->;  <- Capacity, IsLast
 //
-// An update, with Receipts or Usage, and a Failure may come at any time.
+// An update, with Receipts, Usage or Progress, and a Failure may come at any time.
 type message struct {
 	IsUpdate bool
 	Failure  string
@@ -41,6 +41,7 @@ type message struct {
 	Start    time.Time
 	Result   *shardResult
 	Usage    *machineUsage
+	Progress *shardProgress
 	// RejoinTime is that of a restarted replica, and Exits counts the processes that have exited without a fault.
 	RejoinTime time.Duration
 	Exits      errorTally

@@ -32,6 +32,7 @@ const (
 	// Smaller fleets get further shards, up to maxSpareShards, so that no loop is the bottleneck.
 	instancesPerShard, resolversPerShard, maxSpareShards = 15_000, 100, 18
 	maxHostCount, maxInstanceCount                       = 1 << 20, 1 << 23
+	maxLoadFactor                                        = 100
 	maxAgentCount                                        = 10_000
 
 	// setUpWindow keeps the set-up from saturating the machine, which starved hosts would take for a failure of their relays.
@@ -73,6 +74,8 @@ type Options struct {
 	Phases []string
 	// Duration, unless 0, replaces that of each phase that has one.
 	Duration time.Duration
+	// LoadFactor, unless 0, multiplies the rates of each phase.
+	LoadFactor float64
 	// Window, unless 0, bounds the pending requests of a burst or a cold restart. They are timed from its start anyway.
 	Window int
 	// HasDedicatedRelay gives the first relay to the hosts with a resolver, and to no other.
@@ -200,6 +203,9 @@ func (o *Options) listPhases() ([]phase, error) {
 		if next.Name, next.HasFaults = name, hasFaults; next.Duration > 0 && next.Kind != powerLossPhase {
 			next.Duration = cmp.Or(o.Duration, next.Duration)
 		}
+		for _, rate := range []*float64{&next.ChurnRate, &next.RenewalRate, &next.RevocationRate, &next.ReplacementRate} {
+			*rate *= cmp.Or(o.LoadFactor, 1)
+		}
 		if next.Duration == 0 {
 			next.Window = o.Window
 		}
@@ -245,6 +251,8 @@ func (o *Options) complete(ctx context.Context) (err error) {
 		return fmt.Errorf("--shards is %d, expected a positive multiple of %d", o.ShardCount, siteCount)
 	case min(o.ResolverCount, o.CRLHostCount, o.Window) < 0 || o.Duration < 0:
 		return fmt.Errorf("--resolvers is %d, --crl-hosts %d, --duration %v and --window %d, expected no negative value", o.ResolverCount, o.CRLHostCount, o.Duration, o.Window)
+	case !(o.LoadFactor >= 0 && o.LoadFactor <= maxLoadFactor):
+		return fmt.Errorf("--load-factor is %v, expected 0 to %d", o.LoadFactor, maxLoadFactor)
 	case o.AgentCount < 0 || o.AgentCount > maxAgentCount:
 		return fmt.Errorf("--agents is %d, expected 0 to %d", o.AgentCount, maxAgentCount)
 	case o.TimelineInterval != 0 && o.TimelineInterval < sampleInterval:
@@ -267,6 +275,6 @@ func (o *Options) complete(ctx context.Context) (err error) {
 
 // describeRun returns the options that all machines must share.
 func (o *Options) describeRun() string {
-	return fmt.Sprintf("%+v, phases %v, resume %v, duration %v, window %d, round trip %v, faults %v of %v and %v of %d of %d relays",
-		o.Size, o.Phases, o.IsResumed, o.Duration, o.Window, o.RoundTrip, o.Faults, o.FaultyReplicas, o.RelayFaults, o.FaultyRelayCount, o.RelayCount)
+	return fmt.Sprintf("%+v, phases %v, resume %v, duration %v, load factor %v, window %d, round trip %v, faults %v of %v and %v of %d of %d relays",
+		o.Size, o.Phases, o.IsResumed, o.Duration, o.LoadFactor, o.Window, o.RoundTrip, o.Faults, o.FaultyReplicas, o.RelayFaults, o.FaultyRelayCount, o.RelayCount)
 }

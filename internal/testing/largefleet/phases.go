@@ -56,6 +56,10 @@ func (c *coordinator) runPhase(ctx context.Context, next phase) (*report, error)
 		}
 	}
 	result.summarize()
+	result.usageBeforeTail = result.usage
+	if next.Duration == 0 {
+		result.usageBeforeTail = c.selectSamples(computeQuantile(result.HostEnds, tailQuantile))
+	}
 	return result, nil
 }
 
@@ -66,7 +70,7 @@ func (c *coordinator) collectResults(ctx context.Context, result *report, start 
 	defer timeline.Wait()
 	defer stopTimeline()
 	if c.TimelineInterval > 0 {
-		timeline.Go(func() { c.writeTimeline(timelineCtx, start) })
+		timeline.Go(func() { c.writeTimeline(timelineCtx, &result.phase, start) })
 	}
 	var running []*link
 	for index, shard := range c.shards {
@@ -78,8 +82,9 @@ func (c *coordinator) collectResults(ctx context.Context, result *report, start 
 	if err != nil {
 		return err
 	}
-	for _, received := range results {
+	for i, received := range results {
 		result.merge(received.Result)
+		result.shards = append(result.shards, summarizeShard(running[i].peerName, received.Result))
 	}
 	stopTimeline()
 	sendAll(c.machines, new(message))

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime/pprof"
+	"runtime/trace"
 	"slices"
 	"syscall"
 	"time"
@@ -26,6 +27,8 @@ const (
 	profiledReplica                     = 3
 	profileTimeout, metricsTimeout      = 10 * time.Second, time.Second
 	cpuProfileSuffix, heapProfileSuffix = ".pprof", ".heap"
+	// traceVariable holds the time from the start of a CPU profile to an execution trace of traceDuration.
+	traceVariable, traceSuffix, traceDuration = "SEPTET_FLEET_TRACE", ".trace", time.Second
 )
 
 // ServeProfileRequests lets the parent of this process profile it.
@@ -43,6 +46,7 @@ func ServeProfileRequests() {
 			if pprof.StopCPUProfile(); received == syscall.SIGUSR1 {
 				profile.Reset()
 				err = pprof.StartCPUProfile(&profile)
+				scheduleTrace(path)
 			} else {
 				var heap bytes.Buffer
 				err = errors.Join(pprof.WriteHeapProfile(&heap), disk.WritePath(path+cpuProfileSuffix, profile.Bytes(), 0o644), disk.WritePath(path+heapProfileSuffix, heap.Bytes(), 0o644))
@@ -52,6 +56,26 @@ func ServeProfileRequests() {
 			}
 		}
 	}()
+}
+
+// scheduleTrace writes an execution trace, whose name has the Unix time, if traceVariable is set.
+func scheduleTrace(path string) {
+	delay, err := time.ParseDuration(os.Getenv(traceVariable))
+	if err != nil {
+		return
+	}
+	time.AfterFunc(delay, func() {
+		var buffer bytes.Buffer
+		err := trace.Start(&buffer)
+		if err == nil {
+			time.Sleep(traceDuration)
+			trace.Stop()
+			err = disk.WritePath(fmt.Sprintf("%s-%d%s", path, time.Now().Unix(), traceSuffix), buffer.Bytes(), 0o644)
+		}
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "trace:", err)
+		}
+	})
 }
 
 func (m *machine) getProfileSetting(r role) string {

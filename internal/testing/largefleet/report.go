@@ -39,8 +39,10 @@ type report struct {
 	*Options
 	phase phase
 	shardResult
-	usage  usage
-	census censusResult
+	shards []shardSummary
+	// usageBeforeTail ends when tailQuantile of the hosts have finished, in a phase without a Duration.
+	usage, usageBeforeTail usage
+	census                 censusResult
 	// commitCount counts the entries of an overload.
 	commitCount int64
 	// rejoinTime is that of a restarted replica, and at most callTimeout.
@@ -117,6 +119,7 @@ func (r *report) writeText(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s\n", r.phase.Name, strings.Join(r.parts, "; "))
 		r.writeMachines(w)
 		r.writeIntervals(w)
+		r.writeBreakdown(w)
 	}
 	r.writeProblems(w)
 }
@@ -129,7 +132,7 @@ func (r *report) describeRequests() {
 	isMet := requests.Failed == 0
 	if r.phase.Duration == 0 {
 		seconds := max(requests.Seconds, r.caches.Seconds, r.agentStarts.Seconds)
-		r.addPart("%d in %.1f s, p50 %.0f, stall %.0f", requests.Verified, seconds, requests.P50, requests.MaxStall)
+		r.addPart("%d in %.1f s, p50 %.0f p99 %.0f, stall %.0f", requests.Verified, seconds, requests.P50, requests.P99, requests.MaxStall)
 		if r.phase.Window > 0 {
 			r.addPart("window %d", r.phase.Window)
 		}

@@ -12,6 +12,10 @@ type shardResult struct {
 	Requests, QuietRequests, Stops, Revocations, Caches []fleet.Outcome
 	// AgentStarts has one outcome for each real agent that starts, which ends when it is ready and has resolved its dependencies.
 	AgentStarts []fleet.Outcome
+	// HostEnds holds the time at which each host had all its certificates, in a phase without a Duration.
+	HostEnds []time.Duration
+	// DispatchedAt is when the last event was started, and is not merged.
+	DispatchedAt time.Duration
 	// Retries counts the failed attempts of requests.
 	Retries errorTally
 	// Lag holds the time from the scheduled start of each event to its actual one.
@@ -98,6 +102,7 @@ func (t *delayTally) merge(other *delayTally) {
 func (r *shardResult) merge(other *shardResult) {
 	r.Requests, r.QuietRequests = append(r.Requests, other.Requests...), append(r.QuietRequests, other.QuietRequests...)
 	r.Stops, r.Revocations, r.Caches = append(r.Stops, other.Stops...), append(r.Revocations, other.Revocations...), append(r.Caches, other.Caches...)
+	r.HostEnds = append(r.HostEnds, other.HostEnds...)
 	r.Retries.merge(other.Retries)
 	r.Lag.Merge(&other.Lag)
 	r.Lookups.merge(&other.Lookups)

@@ -108,7 +108,13 @@ func RunShard(ctx context.Context, configPath string) error {
 			coordinator.send(&message{IsUpdate: true, Receipts: batch})
 		}
 	}
-	s.loop.Post(func() { sched.Every(s.loop, receiptInterval, flush) })
+	sendProgress := func() {
+		coordinator.send(&message{IsUpdate: true, Name: getRoleName(shardRole, s.Index), Progress: s.getProgress()})
+	}
+	s.loop.Post(func() {
+		sched.Every(s.loop, receiptInterval, flush)
+		sched.Every(s.loop, sampleInterval, sendProgress)
+	})
 	go s.loop.Run(ctx)
 	for i, next := range s.Phases {
 		if i > 0 {
@@ -129,6 +135,7 @@ func RunShard(ctx context.Context, configPath string) error {
 		s.loop.After(time.Until(schedule.Start), func() {
 			s.runPhase(schedule.Start, func(result *shardResult) {
 				flush()
+				sendProgress()
 				results <- result
 			})
 		})
@@ -240,6 +247,7 @@ func (s *shard) runPhase(start time.Time, done func(*shardResult)) {
 		}
 		s.finishObservations()
 		s.finishRevocations()
+		result.HostEnds = s.listHostEnds()
 		result.Dials, result.HedgeCount = s.dials.read().subtract(dialsAtStart), s.countHedges()-hedgesAtStart
 		s.result, s.isRunning = new(shardResult), false // Late callbacks must not modify the result while it is encoded.
 		done(result)
@@ -263,7 +271,7 @@ func (s *shard) dispatchEvents() {
 		} else if s.phase.Duration > 0 {
 			s.result.Lag.Record(lag)
 		}
-		s.events = s.events[1:]
+		s.events, s.result.DispatchedAt = s.events[1:], s.getElapsed()
 		isLastOfHost := len(s.events) == 0 || s.instances[s.events[0].instance].host != s.instances[next.instance].host
 		if s.handleEvent(next, isLastOfHost); count >= eventsPerTurn && isLastOfHost {
 			s.loop.Post(s.dispatchEvents)
@@ -289,6 +297,19 @@ func (s *shard) handleEvent(e event, isLastOfHost bool) {
 	case revocationEvent:
 		s.revokeCertificate(e)
 	}
+}
+
+func (s *shard) listHostEnds() (ends []time.Duration) {
+	for _, h := range s.hosts {
+		if h != nil && s.phase.Duration == 0 {
+			ends = append(ends, h.lastOutcomeAt)
+		}
+	}
+	return ends
+}
+
+func (s *shard) getProgress() *shardProgress {
+	return &shardProgress{IsFinished: !s.isRunning, Elapsed: s.getElapsed(), EventCount: len(s.events), PendingCount: s.pendingCount, LookupCount: s.resolvers.waitingCount}
 }
 
 func (s *shard) countHedges() (count int64) {
