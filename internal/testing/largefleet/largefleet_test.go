@@ -192,6 +192,7 @@ func TestOptionsRefuseBadInput(t *testing.T) {
 		"--instances is 500":     {Size: Size{HostCount: 1000, InstanceCount: 500}},
 		"--shards is 4":          {Size: Size{HostCount: 10, InstanceCount: 100, ShardCount: 4}},
 		`phase is "faulty-o`:     {Size: testSize, Phases: []string{"faulty-overload"}},
+		"--load-factor is -1":    {Size: testSize, LoadFactor: -1},
 		"follows region-loss":    {Size: testSize, Phases: []string{"region-loss", "churn"}},
 		"with --dedicated-rel":   {Size: testSize, HasDedicatedRelay: true},
 		"cold-restart first":     {Size: testSize, IsResumed: true, Phases: []string{"churn"}},
