@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 func TestTimeSharesDivideTheCoresOfARolesMachines(t *testing.T) {
@@ -35,11 +37,11 @@ func TestTimersCountFromTheFirstSampleAndThroughARestart(t *testing.T) {
 
 func TestSamplesEndWhereTheTailBegins(t *testing.T) {
 	c, ends := &coordinator{samples: map[string][]*machineUsage{}}, []time.Duration{time.Minute}
-	for second := range time.Duration(60) {
-		c.handleUpdate(&message{Usage: &machineUsage{Name: "a", Elapsed: (second + 1) * time.Second}})
+	for second := range 60 {
+		c.handleUpdate(&message{Usage: &machineUsage{Name: "a", Elapsed: time.Duration(second+1) * time.Second}})
 	}
-	for second := range time.Duration(9) {
-		ends = append(ends, (second+1)*time.Second)
+	for second := range 9 {
+		ends = append(ends, time.Duration(second+1)*time.Second)
 	}
 	if selected := c.selectSamples(computeQuantile(ends, tailQuantile)); len(selected) != 1 || selected[0].Elapsed != 9*time.Second {
 		t.Errorf("samples are %+v, expected that of second 9", selected)
@@ -62,7 +64,7 @@ func TestTimelineNamesTheShardsThatHaveNotReported(t *testing.T) {
 
 func TestReadProcessTimesOfThisProcess(t *testing.T) {
 	if _, err := os.Stat("/proc/self/stat"); err != nil {
-		t.Skip(err)
+		testutil.SkipForMissingRequirement(t, "/proc is missing")
 	}
 	for deadline := time.Now().Add(time.Minute); readProcessTimes(os.Getpid()).kernel == 0; {
 		if time.Now().After(deadline) {
