@@ -28,6 +28,10 @@ call from a pod to a machine, and RSA. The tests cover the last two.
 The tests run the same blocks, and missed all of these. They supply the variables, the keys and the waits that the text omitted.
 No fault of the product showed.
 
+The blocks of rsa.md, jwt.md, names.md, auditing.md and the fleet view, which no test runs, were then run in that order on
+`septet dev`. jwt.md reused the name `plan.json` of rsa.md, which is not overwritten, and its `group set` removed the RSA issuer from
+the same group. The page now has its own file name, and says that the command replaces the grant.
+
 ## Shortening
 
 docs/ had 54,000 words at 846c52b0 and 65,400 at 83329d92, by `wc -w`. Most bug fixes had added their special case to a user's
