@@ -28,6 +28,8 @@ type Report struct {
 	Max       float64 `json:"max_ms"`
 	// MaxStall is the longest time for which a request was outstanding and none was verified.
 	MaxStall float64 `json:"max_stall_ms"`
+	// HostCompletion is zero in a merged report.
+	HostCompletion HostCompletion `json:"host_completion,omitzero"`
 
 	// Lookups counts correct answers, LookupsRefused errors and LookupsWrong incorrect answers.
 	Lookups        int64 `json:"lookups"`
@@ -247,6 +249,9 @@ func (r *Report) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "run %s: %d verified and %d failed in %.2f s (%.0f/s)\n", r.RunID, r.Verified, r.Failed, r.Seconds, r.PerSecond)
 	fmt.Fprintf(w, "latency: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; longest stall %.1f ms\n", r.P50, r.P99, r.P999, r.Max, r.MaxStall)
+	if r.HostCompletion != (HostCompletion{}) {
+		fmt.Fprintln(w, "hosts finished:", r.HostCompletion)
+	}
 	if r.Lookups+r.LookupsRefused+r.LookupsWrong > 0 {
 		fmt.Fprintf(w, "lookups on %d hosts: %d correct (%.0f/s), %d refused, %d wrong; p50 %.3f ms, p99 %.3f ms (%.4f ms in the call)\n",
 			r.Resolvers, r.Lookups, r.LookupsPerSecond, r.LookupsRefused, r.LookupsWrong, r.LookupP50, r.LookupP99, r.LookupCallP99)

@@ -111,6 +111,9 @@ func (s *storm) run(ctx context.Context, lookups lookupLoad) (*Report, error) {
 	report.Hostile = hostileCounts
 	addUsage(report)
 	report.add(SummarizeOutcomes(s.RunID, outcomes))
+	if s.Rate == 0 {
+		report.HostCompletion = s.summarizeHosts(outcomes)
+	}
 	return report, nil
 }
 
