@@ -208,6 +208,7 @@ choice. Entries record what was true when they were written. Current figures are
 ## Measuring
 
 - [Draining 160,000 requests: what each change gained](storm-tuning.md)
+- [Where a storm's time goes](where-a-storms-time-goes.md)
 - [What bounds a burst](burst-cost.md)
 - [Requests travel in bundles, and proposals refer to them](request-bundles.md)
 - [A backlogged host is served in runs](host-runs.md)
