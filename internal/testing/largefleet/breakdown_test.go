@@ -29,7 +29,7 @@ func TestTimersCountFromTheFirstSampleAndThroughARestart(t *testing.T) {
 		sampler.addSample("# HELP septet_wait_seconds_total Text.\nprocess_cpu_seconds_total " + values[0] + "\nseptet_wait_seconds_total{cause=\"votes\"} " + values[0] +
 			"\nseptet_commit_seconds_sum " + values[1] + "\nseptet_commit_seconds_count " + values[2] + "\n")
 	}
-	const expected = "commit 100 ms (2/s), wait{cause=votes} 50%"
+	const expected = "commit 100 ms (2/s), wait.votes 0.50"
 	if text := describeTimers(sampler.getGrowth(), 10*time.Second); text != expected {
 		t.Errorf("timers are %q, expected %q", text, expected)
 	}

@@ -84,6 +84,12 @@ func (c *coordinator) run(ctx context.Context, phases []phase) (faults []error, 
 		if i > 0 {
 			sendAll(slices.Concat(c.machines, c.shards), &message{Capacity: capacity})
 		}
+		if next.HasSimulatedOutage {
+			if _, err := c.receiveAll(ctx, c.machines); err != nil {
+				return faults, err
+			}
+			sendAll(c.machines, new(message))
+		}
 		if i == 0 || next.HasSimulatedOutage {
 			if err := c.admitShards(ctx); err != nil {
 				return faults, err

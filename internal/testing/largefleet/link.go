@@ -23,6 +23,7 @@ const (
 //
 //	machine:    Name, Run, Members ->  <- Genesis;  serving ->  <- Tokens;  relays listed ->
 //	shard:      Name ->  <- Setup, Receipts
+//	an outage:  from machines: repaired ->  <- all repaired
 //	each phase: prepared, LiveHeap ->  <- Start;  from shards: Result ->;  to machines: <- finished;  Usage ->;  <- Capacity, IsLast
 //
 // An update, with Receipts, Usage or Progress, and a Failure may come at any time.

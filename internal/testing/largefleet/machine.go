@@ -128,6 +128,9 @@ func (m *machine) preparePhase(ctx context.Context, phases []phase, index int) e
 		fleet.SleepUntil(ctx, time.Now().Add(settleTime))
 	}
 	if phases[index].HasSimulatedOutage {
+		if _, err := m.coordinator.exchange(ctx, new(message)); err != nil { // Another machine's repair needs this one's replicas.
+			return err
+		}
 		m.killAll()
 		m.clockOffset += outageDuration
 	} else if index > 0 {

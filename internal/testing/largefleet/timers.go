@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,13 +69,17 @@ func isTimer(series string) bool {
 	return strings.HasPrefix(name, "septet_") && (strings.HasSuffix(name, totalSuffix) || strings.HasSuffix(name, sumSuffix) || strings.HasSuffix(name, countSuffix))
 }
 
-// describeTimers gives each counter as a share of elapsed, and each histogram as its mean and its rate.
+// seriesSyntax matches the parts of a series that a report omits: the prefix, the suffix and the names of labels.
+var seriesSyntax = regexp.MustCompile(`^septet_(replica_|relay_)?|_seconds_(total|sum)|[a-z_]+="|["}]`)
+
+// describeTimers divides each counter by elapsed, which gives a share of time or a mean number of waiting requests.
+// It omits idle states and results that round to 0. For a histogram it gives the mean and the rate.
 func describeTimers(timers map[string]float64, elapsed time.Duration) string {
 	var parts []string
 	for _, series := range slices.Sorted(maps.Keys(timers)) {
-		name := strings.NewReplacer("septet_replica_", "", "septet_relay_", "", "septet_", "", totalSuffix, "", sumSuffix, "", `"`, "").Replace(series)
-		if value := timers[series]; value > 0 && strings.Contains(series, totalSuffix) {
-			parts = append(parts, fmt.Sprintf("%s %.0f%%", name, 100*value/elapsed.Seconds()))
+		name, value := strings.NewReplacer("{", ".", ",", ".").Replace(seriesSyntax.ReplaceAllString(series, "")), timers[series]
+		if ratio := value / elapsed.Seconds(); strings.Contains(series, totalSuffix) && ratio >= 0.005 && !strings.HasSuffix(name, ".idle") {
+			parts = append(parts, fmt.Sprintf("%s %.2f", name, ratio))
 		} else if count := timers[strings.Replace(series, sumSuffix, countSuffix, 1)]; count > 0 && strings.Contains(series, sumSuffix) {
 			parts = append(parts, fmt.Sprintf("%s %.0f ms (%.0f/s)", name, 1000*value/count, count/elapsed.Seconds()))
 		}
