@@ -61,10 +61,12 @@ The exit status is 1 if a promise was violated. The directory is then kept.`,
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the faults and the load")
 	flags.DurationVar(&options.Duration, "duration", 3*time.Minute, "time after which no further scenario starts")
-	flags.StringSliceVar(&options.Scenarios, "scenario", nil, "run only these, once each, by `name`: "+strings.Join(chaos.ListScenarios(), ", "))
+	flags.StringSliceVar(&options.Scenarios, "scenario", nil, "run only these, once each, by `name`: "+strings.Join(chaos.ListScenarios(true), ", "))
 	flags.StringVar(&options.Directory, "dir", "", "new `directory` to keep the cluster and the records in (default: temporary)")
 	flags.DurationVar(&options.CertificateLifetime, "cert-lifetime", 20*time.Second, "certificate lifetime, which a cold restart outlasts")
 	flags.BoolVar(&hasNineReplicas, "nine", false, "run nine replicas in three sites instead of seven")
+	flags.BoolVar(&options.HasAgents, "agents", false, "also record the workloads of three agents, which the last three scenarios need")
+	flags.BoolVar(&options.BlocksUDP, "block-udp", false, "drop the datagrams to the replicas")
 	flags.Float64Var(&options.WriteRate, "writes-per-second", 30, "total rate of certificates and name changes")
 	return command
 }

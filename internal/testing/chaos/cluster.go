@@ -41,7 +41,7 @@ const (
 
 var (
 	recorderNames = []string{"client1", "client2", "client3"}
-	hostNames     = slices.Concat(recorderNames, relayClientNames, relayNames)
+	hostNames     = slices.Concat(recorderNames, relayClientNames, relayNames, agentNames)
 	probeName     = schema.InstanceName{Service: "probe", Instance: "runner"}
 
 	errUnknownDialler = errors.New("no process of the run holds the socket")
@@ -56,6 +56,8 @@ type cluster struct {
 	lastReplicaNumber int
 	fleetExecutable   string
 	network           *network
+	// forwardsDatagrams opens the replicas' ports for UDP.
+	forwardsDatagrams bool
 	// observer is the runner's own client, which no partition affects.
 	observer *client.Client
 	// canLie holds the replicas that run as `septet-fleet liar`, which is honest until told otherwise.
@@ -78,7 +80,7 @@ func startCluster(ctx context.Context, options Options) (_ *cluster, err error) 
 	if err := errors.Join(os.Mkdir(filepath.Dir(septetPath), 0o755), os.Symlink(options.Executable, septetPath)); err != nil {
 		return nil, err
 	}
-	c := &cluster{fleetExecutable: options.Executable, canLie: map[string]bool{}, hostProcesses: map[string]*devcluster.Process{}}
+	c := &cluster{fleetExecutable: options.Executable, forwardsDatagrams: !options.BlocksUDP, canLie: map[string]bool{}, hostProcesses: map[string]*devcluster.Process{}}
 	c.network = newNetwork(c.identifyNode)
 	c.Cluster, err = devcluster.Open(ctx, devcluster.Options{
 		Executable: septetPath, Directory: options.Directory, BasePort: basePort, CertificateLifetime: options.CertificateLifetime, SiteSizes: options.SiteSizes,
@@ -136,6 +138,14 @@ func (c *cluster) insertProxy(name string) error {
 		return err
 	}
 	c.network.addProxy(listener, name, settings.Listen)
+	if c.forwardsDatagrams {
+		socket, err := net.ListenPacket("udp", c.ReplicaAddress(number))
+		if err != nil {
+			return err
+		}
+		c.network.listeners = append(c.network.listeners, socket)
+		c.network.group.Go(func() { forwardDatagrams(socket, settings.Listen) })
+	}
 	return os.WriteFile(path, encoded, 0o644)
 }
 

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync"
 )
@@ -15,7 +16,7 @@ type network struct {
 	group     sync.WaitGroup
 	mutex     sync.Mutex
 	changed   *sync.Cond
-	listeners []net.Listener
+	listeners []io.Closer
 	// blocked holds the pairs of sender and receiver between which no bytes pass.
 	blocked  map[[2]string]bool
 	tunnels  map[*tunnel]bool

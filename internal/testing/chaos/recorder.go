@@ -197,7 +197,7 @@ func (r *recorder) recordWrite(ctx context.Context, random *rand.Rand) {
 	kinds := []history.Kind{history.KindIssue, history.KindIssue, history.KindRegister, history.KindDeregister}
 	event := &history.Event{Kind: kinds[random.IntN(len(kinds))], Service: name.Service, Instance: name.Instance}
 	if event.Kind == history.KindRegister || event.Kind == history.KindIssue && random.IntN(4) > 0 {
-		event.Address = fmt.Sprintf("10.%d.%d.%d:%d", random.IntN(256), random.IntN(256), 1+random.IntN(254), 1024+random.IntN(60000))
+		event.Address = drawAddress(random)
 	}
 	r.recordRequest(ctx, name, event)
 }

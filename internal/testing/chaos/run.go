@@ -42,6 +42,10 @@ type Options struct {
 	SiteSizes []int
 	// WriteRate is the total of all recorders, per second.
 	WriteRate float64
+	// HasAgents adds agents with workloads, an RSA root, a JWT key, and the scenarios for them.
+	HasAgents bool
+	// BlocksUDP makes the proxies drop the datagrams to the replicas.
+	BlocksUDP bool
 	Progress  io.Writer
 }
 
@@ -51,6 +55,7 @@ type runner struct {
 	writer  *history.Writer
 	// hostileHosts are enrolled by the first scenario that needs them.
 	hostileHosts fleet.HostileHosts
+	agents       []*agentHost
 	// activeRoot is the root that issues between scenarios.
 	activeRoot schema.RootID
 }
@@ -62,8 +67,8 @@ func Run(ctx context.Context, options Options) (recordPaths []string, err error)
 		return nil, errors.New("chaos needs Linux, to attribute connections to processes")
 	}
 	for _, name := range options.Scenarios {
-		if !slices.Contains(ListScenarios(), name) {
-			return nil, fmt.Errorf("scenario is %q, expected one of %s", name, strings.Join(ListScenarios(), ", "))
+		if names := ListScenarios(options.HasAgents); !slices.Contains(names, name) {
+			return nil, fmt.Errorf("scenario is %q, expected one of %s", name, strings.Join(names, ", "))
 		}
 	}
 	options.Directory, err = filepath.Abs(options.Directory)
@@ -78,7 +83,11 @@ func Run(ctx context.Context, options Options) (recordPaths []string, err error)
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
 	defer r.close()
-	for _, name := range slices.Concat(recorderNames, relayClientNames, []string{runnerName}) {
+	names := slices.Concat(recorderNames, relayClientNames, []string{runnerName})
+	if options.HasAgents {
+		names = append(names, agentNames...)
+	}
+	for _, name := range names {
 		recordPaths = append(recordPaths, r.Path(name+recordSuffix))
 	}
 	output, err := os.Create(r.Path(runnerName + recordSuffix))
@@ -120,11 +129,18 @@ func (r *runner) recordRun(ctx context.Context) error {
 	if err := r.startRelayClients(ctx, r.options.Seed); err != nil {
 		return err
 	}
+	stopWorkloads := func() error { return nil }
+	if r.options.HasAgents {
+		if stopWorkloads, err = r.startAgents(ctx); err != nil {
+			return err
+		}
+	}
 	stopRevocations := r.startRevocations(ctx)
 	runErr := r.runScenarios(ctx)
 	stopRevocations()
+	runErr = errors.Join(runErr, stopWorkloads())
 	for _, name := range hostNames {
-		if process := r.getProcess(name); process.Stop() != nil {
+		if process := r.getProcess(name); process != nil && process.Stop() != nil {
 			return fmt.Errorf("%s failed: %s", name, process.ReadLogTail(10))
 		}
 	}
@@ -149,12 +165,12 @@ func (r *runner) runScenarios(ctx context.Context) error {
 			return sleep(ctx, warmUpTime)
 		}
 		if len(pending) == 0 {
-			pending = append(ListScenarios(), "liars", "mixed-faults")
+			pending = append(ListScenarios(r.options.HasAgents), "liars", "mixed-faults")
 			random.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
 		}
 		r.printProgress("%s, with leader %s", pending[0], leader)
 		e := newEpisode(r, rand.New(rand.NewPCG(random.Uint64(), 0)), leader)
-		err = scenarios[slices.Index(ListScenarios(), pending[0])].run(e, ctx)
+		err = slices.Concat(scenarios, agentScenarios)[slices.Index(ListScenarios(true), pending[0])].run(e, ctx)
 		err = errors.Join(err, e.repairFaults(0))
 		if err != nil {
 			return err

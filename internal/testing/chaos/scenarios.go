@@ -43,9 +43,11 @@ var scenarios = []scenario{
 }
 
 // ListScenarios returns the names that Options.Scenarios accepts.
-func ListScenarios() (names []string) {
-	for _, s := range scenarios {
-		names = append(names, s.name)
+func ListScenarios(hasAgents bool) (names []string) {
+	for index, s := range slices.Concat(scenarios, agentScenarios) {
+		if hasAgents || index < len(scenarios) {
+			names = append(names, s.name)
+		}
 	}
 	return names
 }

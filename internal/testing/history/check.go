@@ -53,6 +53,8 @@ type checker struct {
 	losses    []*observation
 	// recoveries are the events of KindRecovery.
 	recoveries []*Event
+	// timelines has the services that the events of agents name, and is filled by the replay of Log.
+	timelines map[string]timeline
 }
 
 // Check merges the records of one cluster and checks them against every promise. It returns an
@@ -112,7 +114,9 @@ func Check(records []*Record, options Options) (*Report, error) {
 	c.checkCheckpoints()
 	c.checkConsistencyProofs()
 	c.checkLog()
+	c.checkCredentials()
 	c.checkFreshness()
+	c.checkTimelines()
 	c.checkOutages()
 	c.checkOutageReads()
 	c.checkAvailability()
@@ -143,7 +147,8 @@ func (c *checker) addRecord(record *Record) error {
 			}
 			o.head, o.loss, o.olderHead = definition.head, definition.loss, heads[event.OlderHeadID].head
 		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindRevoke, KindCRL, KindEntry:
-		case KindOutage, KindDegraded, KindLoss, KindRecovery, KindFault, KindStall, KindFailure:
+		case KindDNS, KindConsul, KindCredential, KindJWT, KindPresent, KindAbsent:
+		case KindOutage, KindDegraded, KindClock, KindLoss, KindRecovery, KindFault, KindStall, KindFailure:
 		default:
 			return fmt.Errorf("line %d: unknown kind %q", i+2, event.Kind)
 		}

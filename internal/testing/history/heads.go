@@ -167,10 +167,7 @@ func (c *checker) verifyWrite(o *observation, r receipt) error {
 	if err != nil {
 		return fmt.Errorf("parse root certificate: %w", err)
 	}
-	serviceName := o.Service + ".svc." + c.chain.genesis.domain
-	if strings.Contains(o.Service, ".") {
-		serviceName = o.Service + ".ns." + c.chain.genesis.domain
-	}
+	serviceName, _ := c.formatNames(o.Service)
 	switch {
 	case !isLoggedAt(leaf, r.index, e):
 		return fmt.Errorf("certificate with serial number %v is not entry %d", leaf.SerialNumber, r.index)
@@ -186,6 +183,15 @@ func (c *checker) verifyWrite(o *observation, r receipt) error {
 		return fmt.Errorf("root %d has not signed the certificate", e.root)
 	}
 	return nil
+}
+
+// formatNames returns the DNS name and the SPIFFE ID of service.
+func (c *checker) formatNames(service string) (dnsName, spiffeID string) {
+	domain := c.chain.genesis.domain
+	if label, namespace, hasNamespace := strings.Cut(service, "."); hasNamespace {
+		return service + ".ns." + domain, "spiffe://" + domain + "/ns/" + namespace + "/sa/" + label
+	}
+	return service + ".svc." + domain, "spiffe://" + domain + "/svc/" + service
 }
 
 func isLoggedAt(certificate *x509.Certificate, index int64, e entry) bool {

@@ -80,6 +80,7 @@ func (c *checker) replayLog(log [][]byte) {
 	root, _ := x509.ParseCertificate(c.chain.getLatest().rootCertificate) // verifyWrite reports an invalid root.
 	roots, members, names := rootModel{}, newMemberModel(c.chain), newNameModel(c.chain.genesis)
 	var nextSampleCount int64
+	c.createTimelines()
 	for s, err := range decodeSlots(log) {
 		if err != nil {
 			c.recordResult(StableIndex, nil, fmt.Errorf("final log: %w", err))
@@ -103,6 +104,7 @@ func (c *checker) replayLog(log [][]byte) {
 		if isRootChecked {
 			c.recordResult(Answers, nil, names.verifyRoot(s, c.chain.findNextMembership(s)))
 		}
+		c.extendTimelines(names, s.size)
 		for _, o := range lookups[s.size] {
 			if names.lapseBacklog == 0 {
 				c.recordResult(Answers, o, names.verifyAnswer(o))

@@ -50,12 +50,23 @@ const (
 	KindEntry       Kind = "entry"       // Data is the next entry of the final log
 )
 
+// The kinds of events that a workload observes at an agent, which gives it no head.
+const (
+	KindDNS        Kind = "dns"        // Endpoints are the SRV records of Service
+	KindConsul     Kind = "consul"     // Endpoints are the passing instances of Service in Datacenter
+	KindCredential Kind = "credential" // Certificate came with Roots and CRL, and with the tlog-proof in Data unless that is empty
+	KindJWT        Kind = "jwt"        // Text is a JWT-SVID of Service for Audience, and Data the JWK Set
+	KindPresent    Kind = "present"    // Address must be a live endpoint of Service throughout the interval
+	KindAbsent     Kind = "absent"     // it must not be one at any time of the interval
+)
+
 // The kinds of events that describe the run. Text gives the cause.
 const (
 	KindOutage   Kind = "outage"   // no quorum could communicate
 	KindDegraded Kind = "degraded" // calls may fail: all calls, or those of Recorder
 	KindLoss     Kind = "loss"     // the admins gave up the entries from KeptSize on, which clients held in the interval
 	KindRecovery Kind = "recovery" // the admins signed a recovery with KeptSize and LostSize
+	KindClock    Kind = "clock"    // the clocks of all replicas were ahead by Offset
 	KindFault    Kind = "fault"    // a fault was injected; this excuses nothing
 	KindStall    Kind = "stall"    // the machine delayed a timer or an fsync; this excuses nothing
 	KindFailure  Kind = "failure"  // a replica exited by itself or did not recover
@@ -80,6 +91,15 @@ type Event struct {
 	PublicKeyInfo []byte `json:"public_key_info,omitempty"`
 	Certificate   []byte `json:"certificate,omitempty"`
 	CRL           []byte `json:"crl,omitempty"`
+
+	// Roots and CRL are PEM in an event of KindCredential. Lifetime and Issuer are as requested, or zero for the default.
+	Roots      []byte        `json:"roots,omitempty"`
+	Lifetime   time.Duration `json:"lifetime_ns,omitempty"`
+	Issuer     string        `json:"issuer,omitempty"`
+	ExtraNames []string      `json:"extra_names,omitempty"`
+	Audience   string        `json:"audience,omitempty"`
+	Datacenter string        `json:"datacenter,omitempty"`
+	Offset     time.Duration `json:"offset_ns,omitempty"`
 
 	HeadID      int `json:"head_id,omitempty"`
 	OlderHeadID int `json:"older_head_id,omitempty"`

@@ -21,6 +21,9 @@ const (
 	Freshness    Promise = "freshness"
 	Answers      Promise = "answers"
 	Revocation   Promise = "revocation"
+	Credentials  Promise = "credentials"
+	Tokens       Promise = "tokens"
+	Endpoints    Promise = "endpoints"
 	KeyChanges   Promise = "key-changes"
 	NoQuorum     Promise = "no-quorum"
 	OutageReads  Promise = "outage-reads"
@@ -28,7 +31,7 @@ const (
 	Progress     Promise = "progress"
 )
 
-var promises = []Promise{QuorumHeads, Issuance, StableIndex, Outcomes, Prefix, Freshness, Answers, Revocation, KeyChanges, NoQuorum, OutageReads, Availability, Progress}
+var promises = []Promise{QuorumHeads, Issuance, StableIndex, Outcomes, Prefix, Freshness, Answers, Revocation, Credentials, Tokens, Endpoints, KeyChanges, NoQuorum, OutageReads, Availability, Progress}
 
 // maxExampleCount bounds the violations that a Report describes for each promise.
 const maxExampleCount = 10
@@ -54,6 +57,9 @@ type Report struct {
 	// MaxStaleness is the longest that any client had held a larger head when a lookup started, and
 	// MaxStalenessWithTTL the same at the end of the answer's TTL.
 	MaxStaleness, MaxStalenessWithTTL time.Duration
+	// MaxAgentStaleness is MaxStalenessWithTTL for DNS and Consul's API. MaxCRLDelay is the same for delivered CRLs, and covers
+	// the calls that MaxWriteLatency does.
+	MaxAgentStaleness, MaxCRLDelay time.Duration
 	// MaxWriteLatency covers the writes that overlap no outage and no degraded interval.
 	MaxWriteLatency, MaxStall time.Duration
 	// OutageReadCount counts the heads, checkpoints and stale answers read without a quorum.
@@ -78,8 +84,10 @@ func (r *Report) WriteText(output io.Writer) {
 		r.RecordCount, r.TruncatedCount, r.TreeSize, r.EpochCount, r.EventCounts[KindFault], r.EventCounts[KindOutage])
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\ncall\tsucceeded\tfailed")
-	for _, kind := range []Kind{KindIssue, KindRegister, KindDeregister, KindRevoke, KindLookup, KindCRL, KindConsistency, KindCheckpoint} {
-		fmt.Fprintf(table, "%s\t%d\t%d\n", kind, r.EventCounts[kind], r.ErrorCounts[kind])
+	for _, kind := range []Kind{KindIssue, KindRegister, KindDeregister, KindRevoke, KindLookup, KindCRL, KindConsistency, KindCheckpoint, KindDNS, KindConsul, KindCredential, KindJWT} {
+		if r.EventCounts[kind]+r.ErrorCounts[kind] > 0 {
+			fmt.Fprintf(table, "%s\t%d\t%d\n", kind, r.EventCounts[kind], r.ErrorCounts[kind])
+		}
 	}
 	fmt.Fprintln(table, "\npromise\tchecks\tviolations")
 	for _, promise := range promises {
@@ -90,6 +98,9 @@ func (r *Report) WriteText(output io.Writer) {
 		r.MaxStaleness.Seconds(), r.MaxStalenessWithTTL.Seconds(), r.MaxWriteLatency.Seconds())
 	fmt.Fprintf(output, "%d reads of signed data without a quorum; %d machine stalls, max %.3f s\n",
 		r.OutageReadCount, r.EventCounts[KindStall], r.MaxStall.Seconds())
+	if r.EventCounts[KindCredential] > 0 {
+		fmt.Fprintf(output, "agents: max staleness with TTL %.3f s; max CRL delay with a quorum %.3f s\n", r.MaxAgentStaleness.Seconds(), r.MaxCRLDelay.Seconds())
+	}
 	if r.EventCounts[KindLoss] > 0 {
 		fmt.Fprintf(output, "%d signed losses dropped %d confirmed writes\n", r.EventCounts[KindLoss], r.LostWriteCount)
 	}

@@ -12,15 +12,30 @@ import (
 // maxStaleness is the promised bound on how far an answer is behind the latest committed change.
 const maxStaleness = 5 * time.Second
 
-// checkFreshness compares each answer with the earliest time at which any client held a larger head.
-func (c *checker) checkFreshness() {
-	// Afterwards each element has the earliest source among the trees of at least its size.
+// earliestSightings ascends by size. Each element has the earliest source among the trees of at least its size.
+type earliestSightings []sighting
+
+func (c *checker) sortSightings() earliestSightings {
 	earliest := slices.SortedFunc(slices.Values(c.sightings), func(a, b sighting) int { return cmp.Compare(a.N, b.N) })
 	for i := len(earliest) - 2; i >= 0; i-- {
 		if earliest[i+1].source.End < earliest[i].source.End {
 			earliest[i].source = earliest[i+1].source
 		}
 	}
+	return earliest
+}
+
+// findWitness returns the first observation of a tree above size, or nil.
+func (s earliestSightings) findWitness(size int64) *observation {
+	if i := sort.Search(len(s), func(i int) bool { return s[i].N > size }); i < len(s) {
+		return s[i].source
+	}
+	return nil
+}
+
+// checkFreshness compares each answer with the earliest time at which any client held a larger head.
+func (c *checker) checkFreshness() {
+	earliest := c.sortSightings()
 	for _, o := range c.observations[KindLookup] {
 		if o.head == nil || o.Stale && o.AllowStale {
 			continue
@@ -30,8 +45,7 @@ func (c *checker) checkFreshness() {
 			if o.Start.Add(o.TTL) > o.loss.End.Add(c.ClockTolerance) {
 				err = fmt.Errorf("answer has a dropped head of size %d after the recovery", o.head.N)
 			}
-		} else if i := sort.Search(len(earliest), func(i int) bool { return earliest[i].N > o.head.N }); i < len(earliest) {
-			witness := earliest[i].source
+		} else if witness := earliest.findWitness(o.head.N); witness != nil {
 			staleness := o.Start.Sub(witness.End)
 			c.report.MaxStaleness = max(c.report.MaxStaleness, staleness)
 			c.report.MaxStalenessWithTTL = max(c.report.MaxStalenessWithTTL, staleness+o.TTL)
@@ -59,9 +73,9 @@ func (c *checker) overlaps(o, interval *observation) bool {
 // checkOutages checks that no write succeeded without a quorum, and no fresh lookup after 5 s.
 func (c *checker) checkOutages() {
 	for _, outage := range c.observations[KindOutage] {
-		for _, o := range c.listObservations(KindIssue, KindRegister, KindDeregister, KindRevoke, KindLookup, KindCRL, KindHead, KindCheckpoint, KindConsistency) {
+		for _, o := range c.listObservations(KindIssue, KindRegister, KindDeregister, KindRevoke, KindLookup, KindDNS, KindConsul, KindCRL, KindHead, KindCheckpoint, KindConsistency) {
 			_, isWrite := writeTags[o.Kind]
-			needsQuorum := isWrite || o.Kind == KindCRL || o.Kind == KindLookup && !o.Stale
+			needsQuorum := isWrite || o.Kind == KindCRL || o.Kind == KindDNS || o.Kind == KindConsul || o.Kind == KindLookup && !o.Stale
 			switch {
 			case !c.isWithin(o, outage, 0):
 				// A write that outlasts the outage has not succeeded in it.
@@ -106,13 +120,18 @@ func (c *checker) checkOutageReads() {
 	}
 }
 
+// isExcused reports whether o, extended back by margin, overlaps an interval in which the calls of its recorder may fail.
+func (c *checker) isExcused(o *observation, margin time.Duration) bool {
+	extended := &observation{Event: &Event{Start: o.Start.Add(-margin), End: o.End}}
+	return slices.ContainsFunc(c.listObservations(KindOutage, KindDegraded), func(interval *observation) bool {
+		return (interval.Recorder == "" || interval.Recorder == o.recorder) && c.overlaps(extended, interval)
+	})
+}
+
 // checkAvailability checks that calls succeeded whenever a quorum was healthy, and that some did.
 func (c *checker) checkAvailability() {
-	intervals := c.listObservations(KindOutage, KindDegraded)
-	for _, o := range c.listObservations(KindIssue, KindRegister, KindDeregister, KindRevoke, KindLookup, KindCRL, KindConsistency) {
-		isExcused := slices.ContainsFunc(intervals, func(interval *observation) bool {
-			return (interval.Recorder == "" || interval.Recorder == o.recorder) && c.overlaps(o, interval)
-		})
+	for _, o := range c.listObservations(KindIssue, KindRegister, KindDeregister, KindRevoke, KindLookup, KindCRL, KindConsistency, KindDNS, KindConsul, KindCredential, KindJWT) {
+		isExcused := c.isExcused(o, 0)
 		switch _, isWrite := writeTags[o.Kind]; {
 		case o.Rejected && c.overlapsLoss(o): // The call may refer to a dropped head.
 		case o.Rejected && o.Kind == KindConsistency:
