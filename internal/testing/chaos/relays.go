@@ -92,7 +92,10 @@ func (e *episode) injectRelayCrash(names []string) error {
 
 // runLyingRelays gives all relays each combination of behaviours in turn, while their clients use them. Two replicas lie during the last.
 func (e *episode) runLyingRelays(ctx context.Context) error {
-	combinations := relayliar.ListCombinations()
+	combinations, lieTime := relayliar.ListCombinations(), minFaultTime
+	if e.options.HasAgents {
+		lieTime = maxMarkDelay // An agent's renewals and heartbeats must outlast a lifetime and a mark.
+	}
 	for count, index := range e.random.Perm(len(combinations)) {
 		err := e.waitUntilRelaysAreUsed(ctx)
 		if err == nil && count == len(combinations)-1 {
@@ -107,7 +110,7 @@ func (e *episode) runLyingRelays(ctx context.Context) error {
 			e.addFault(func() error { return errors.Join(e.checkRunning([]string{name}), os.Remove(path)) }, "%s has %s %s", name, behaviourFile, behaviours)
 			err = errors.Join(err, disk.WritePath(path, []byte(behaviours), 0o644))
 		}
-		if err := errors.Join(err, sleep(ctx, minFaultTime), e.checkRelaysHaveLied(combinations[index]), e.repairFaults(0)); err != nil {
+		if err := errors.Join(err, sleep(ctx, lieTime), e.checkRelaysHaveLied(combinations[index]), e.repairFaults(0)); err != nil {
 			return err
 		}
 	}

@@ -197,7 +197,7 @@ func (c *checker) checkDeliveredList(o *observation, list *x509.RevocationList, 
 	var err error
 	for serial, certificate := range certificates {
 		revocation := certificate.revocation
-		if revocation == nil || revocation.index == 0 || revocation.index > number || certificate.notAfter.Before(list.ThisUpdate) || len(c.observations[KindClock]) > 0 && revocation.End < o.Start.Add(-maxCRLDelay) {
+		if revocation == nil || revocation.index == 0 || revocation.index > number || c.hasExpired(certificate, o, list) {
 			continue
 		}
 		if !slices.ContainsFunc(list.RevokedCertificateEntries, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Int64() == serial }) {

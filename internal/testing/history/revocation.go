@@ -39,6 +39,13 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 	return certificates
 }
 
+// hasExpired reports whether the replicas' time has passed the end of certificate before list, which o has received. Their clocks may since have been set back.
+func (c *checker) hasExpired(certificate recordedCertificate, o *observation, list *x509.RevocationList) bool {
+	return certificate.notAfter.Before(list.ThisUpdate) || slices.ContainsFunc(c.observations[KindClock], func(clock *observation) bool {
+		return clock.End < o.End && certificate.notAfter.Before(time.UnixMicro(int64(clock.End.Add(clock.Offset))))
+	})
+}
+
 // checkLostSerials requires each lost certificate on a CRL that a client has requested after the loss, unless a recovery has since replaced the root.
 func (c *checker) checkLostSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
 	for serial, certificate := range certificates {
@@ -93,7 +100,7 @@ func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, 
 		case revocation == nil && certificate.loss == nil && isListed[serial]:
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v lists serial number %d, which no client has revoked", list.Number, serial))
 		case revocation == nil || revocation.Error != "" || revocation.loss != nil:
-		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || certificate.notAfter.Before(list.ThisUpdate):
+		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || c.hasExpired(certificate, o, list):
 		case isListed[serial]:
 			c.recordResult(Revocation, o, nil)
 		default:
