@@ -164,6 +164,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A reload command that rewrote `cert.pem` left one backup for each renewal](agent/rewritten-certificate-backups.md)
 - [At the start, a linked directory could pass to another instance](agent/start-reassigns-shared-directory.md)
 - [A reader of the top-level files can get a certificate and a key of two renewals](agent/top-level-files-mismatch.md)
+- [The agent dated JWTs by the host's clock](agent/jwt-cache-uses-host-clock.md)
 
 ## Auditor, mirror and verifier
 

@@ -1,7 +1,8 @@
 // Package jwt holds the agent's JWT-SVIDs, and publishes the keys that verify them. See docs/jwt.md.
 //
 // Invariants: a token is served only while it is valid and its key is in the bundle. An instance has a bounded number of
-// tokens, each with at most one request in flight, so no workload can use up the operations of its host.
+// tokens, each with at most one request in flight, so no workload can use up the operations of its host. A wrong local
+// clock neither delays nor repeats a renewal.
 package jwt
 
 import (
@@ -46,10 +47,27 @@ type entry struct {
 	// token is the latest, or nil. err is that of the last request.
 	token *blocking.JWT
 	err   error
+	// expiry is that of token on the local clocks.
+	expiry time.Time
 	// finished is closed at the end of the running request, and nil without one.
 	finished chan struct{}
 	// nextRequest is the earliest time of another.
 	nextRequest time.Time
+}
+
+// getTimeLeft is not positive without a token. The monotonic clock stops during a suspension, and the wall clock can be set back, so it asks both.
+func (e *entry) getTimeLeft() time.Duration {
+	return min(time.Until(e.expiry), time.Until(e.expiry.Round(0)))
+}
+
+// computeLocalExpiry returns the local time at which token expires, given that its request lasted from start to end.
+func computeLocalExpiry(token *blocking.JWT, start, end time.Time) time.Time {
+	timeLeft := token.Expiry.Sub(token.HeadTime)
+	// The backdating of the token is the skew that a leader's clock may have, so a local clock is wrong only beyond it.
+	if start.Sub(token.HeadTime) > token.HeadTime.Sub(token.IssuedAt) {
+		return start.Add(timeLeft)
+	}
+	return end.Add(min(timeLeft, token.Expiry.Sub(end)))
 }
 
 // NewCache returns an empty Cache that calls issueJWT for new tokens.
@@ -67,9 +85,9 @@ func (c *Cache) GetToken(ctx context.Context, name schema.InstanceName, audience
 		return "", ErrTooManyAudiences
 	}
 	isUsable := func() bool {
-		return e.token != nil && time.Now().Before(e.token.Expiry) && bundle.HasJWTKey(e.token.Key)
+		return e.getTimeLeft() > 0 && bundle.HasJWTKey(e.token.Key)
 	}
-	if isUsable() && time.Until(e.token.Expiry) > e.token.Expiry.Sub(e.token.IssuedAt)/2 {
+	if isUsable() && e.getTimeLeft() > e.token.Expiry.Sub(e.token.IssuedAt)/2 {
 		return e.token.Token, nil
 	}
 	if e.finished == nil && !time.Now().Before(e.nextRequest) {
@@ -79,7 +97,7 @@ func (c *Cache) GetToken(ctx context.Context, name schema.InstanceName, audience
 	if finished := e.finished; finished != nil {
 		var timeout <-chan time.Time
 		if isUsable() {
-			timeout = time.After(min(renewalWaitTimeout, time.Until(e.token.Expiry)/2))
+			timeout = time.After(min(renewalWaitTimeout, e.getTimeLeft()/2))
 		}
 		c.mutex.Unlock()
 		select {
@@ -97,18 +115,19 @@ func (c *Cache) GetToken(ctx context.Context, name schema.InstanceName, audience
 	case e.err != nil || e.token == nil:
 		return "", e.err
 	default:
-		return "", fmt.Errorf("the latest JWT expires at %s by the local clock, or its key %d is not in the bundle", e.token.Expiry.Format(time.RFC3339), e.token.Key)
+		return "", fmt.Errorf("the latest JWT expires at %s by the local clock, or its key %d is not in the bundle", e.expiry.Format(time.RFC3339), e.token.Key)
 	}
 }
 
 func (c *Cache) renewToken(ctx context.Context, e *entry, name schema.InstanceName, audiences []string) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	start := time.Now()
 	token, err := c.issueJWT(ctx, name, audiences)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if e.err, e.nextRequest = err, time.Now().Add(retryInterval); err == nil {
-		e.token = token
+		e.token, e.expiry = token, computeLocalExpiry(token, start, time.Now())
 	}
 	close(e.finished)
 	e.finished = nil
@@ -137,7 +156,7 @@ func (c *Cache) findEntry(name schema.InstanceName, key string) *entry {
 func (c *Cache) removeExpired(name schema.InstanceName) {
 	now := time.Now()
 	maps.DeleteFunc(c.entries[name], func(_ string, e *entry) bool {
-		return e.finished == nil && now.After(e.nextRequest) && (e.token == nil || now.After(e.token.Expiry))
+		return e.finished == nil && now.After(e.nextRequest) && e.getTimeLeft() <= 0
 	})
 	if len(c.entries[name]) == 0 {
 		delete(c.entries, name)

@@ -22,13 +22,16 @@ type fixture struct {
 	delay        time.Duration
 	err          error
 	requestCount int
+	// clockError is by how much the local clock is ahead of the cluster's.
+	clockError time.Duration
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, bundle: &verify.Bundle{JWTKeys: []schema.JWTKey{{ID: 1}}}, delay: 100 * time.Millisecond}
 	f.Cache = NewCache(func(context.Context, schema.InstanceName, []string) (*blocking.JWT, error) {
 		f.requestCount++
-		token, err := &blocking.JWT{Token: fmt.Sprint(f.requestCount), Key: f.bundle.JWTKeys[0].ID, IssuedAt: time.Now(), Expiry: time.Now().Add(time.Minute)}, f.err
+		now := time.Now().Add(-f.clockError)
+		token, err := &blocking.JWT{Token: fmt.Sprint(f.requestCount), Key: f.bundle.JWTKeys[0].ID, IssuedAt: now, Expiry: now.Add(time.Minute), HeadTime: now}, f.err
 		time.Sleep(f.delay)
 		return token, err
 	})
@@ -59,6 +62,35 @@ func TestTokenIsSharedAndRenewedAfterHalfItsLifetime(t *testing.T) {
 		f.bundle = &verify.Bundle{JWTKeys: []schema.JWTKey{{ID: 2}}}
 		f.requireToken("4", nil, "a")
 	})
+}
+
+func TestWrongLocalClockNeitherDelaysNorRepeatsRenewal(t *testing.T) {
+	for _, clockError := range []time.Duration{-time.Hour, -40 * time.Second, 40 * time.Second, time.Hour} {
+		t.Run(clockError.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				f.clockError = clockError
+				f.requireToken("1", nil, "a")
+				time.Sleep(29 * time.Second)
+				f.requireToken("1", nil, "a")
+				time.Sleep(2 * time.Second)
+				f.requireToken("2", nil, "a")
+				f.err = errors.New("no quorum")
+				time.Sleep(time.Minute)
+				f.requireToken("", f.err, "a")
+			})
+		})
+	}
+}
+
+// A leader may date a token back by as much as the token is backdated, so the local clock still decides.
+func TestTokenOfASlowLeaderExpiresByTheLocalClock(t *testing.T) {
+	now := time.Now()
+	headTime := now.Add(-20 * time.Second)
+	token := &blocking.JWT{IssuedAt: headTime.Add(-30 * time.Second), HeadTime: headTime, Expiry: headTime.Add(time.Minute)}
+	if actual := computeLocalExpiry(token, now, now.Add(time.Second)); !actual.Equal(token.Expiry) {
+		t.Errorf("the local expiry is %v, expected %v", actual, token.Expiry)
+	}
 }
 
 func TestTokenOutlastsAnOutageUntilItExpires(t *testing.T) {

@@ -23,6 +23,8 @@ type JWT struct {
 	Token            string
 	Key              schema.RSARootID
 	IssuedAt, Expiry time.Time
+	// HeadTime is the cluster's time during the call that returned the token.
+	HeadTime time.Time
 }
 
 // IssueJWT returns a JWT-SVID of an instance that the host holds, once its signature and its receipt are verified. It takes the key
@@ -56,5 +58,8 @@ func (c *Client) IssueJWT(ctx context.Context, name schema.InstanceName, audienc
 	if err = errors.Join(encodingErr, err); err != nil {
 		return nil, fmt.Errorf("JWT of entry %d: %w", result.Receipt.Index, err)
 	}
-	return &JWT{Token: pki.AssembleJWT(signingInput, signature), Key: key.ID, IssuedAt: entry.NotBefore.Time(), Expiry: entry.NotAfter.Time()}, nil
+	return &JWT{
+		Token: pki.AssembleJWT(signingInput, signature), Key: key.ID,
+		IssuedAt: entry.NotBefore.Time(), Expiry: entry.NotAfter.Time(), HeadTime: result.Receipt.Head.Seal.Time.Time(),
+	}, nil
 }
