@@ -58,6 +58,8 @@ type cluster struct {
 	network           *network
 	// forwardsDatagrams opens the replicas' ports for UDP.
 	forwardsDatagrams bool
+	// heavyLoadCount counts the load probes that a replica has answered with a heavy load.
+	heavyLoadCount atomic.Int64
 	// observer is the runner's own client, which no partition affects.
 	observer *client.Client
 	// canLie holds the replicas that run as `septet-fleet liar`, which is honest until told otherwise.
@@ -144,7 +146,7 @@ func (c *cluster) insertProxy(name string) error {
 			return err
 		}
 		c.network.listeners = append(c.network.listeners, socket)
-		c.network.group.Go(func() { forwardDatagrams(socket, settings.Listen) })
+		c.network.group.Go(func() { c.forwardDatagrams(socket, settings.Listen) })
 	}
 	return os.WriteFile(path, encoded, 0o644)
 }

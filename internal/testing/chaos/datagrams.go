@@ -2,16 +2,23 @@ package chaos
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
 	"time"
+
+	"github.com/lomafreight/septet/internal/testing/history"
 )
 
-// datagramTimeout bounds the wait for the answer to a heartbeat or a probe.
-const datagramTimeout = 3 * time.Second
+const (
+	// datagramTimeout bounds the wait for the answer to a heartbeat or a probe.
+	datagramTimeout = 3 * time.Second
+	// A load probe starts with loadProbePrefix, and the answer of a replica with a backlog ends with heavyLoad.
+	loadProbePrefix, heavyLoad = "load", 2
+)
 
 // forwardDatagrams forwards each datagram of listener to address, and its answer back, until listener is closed. No partition affects them.
-func forwardDatagrams(listener net.PacketConn, address string) {
+func (c *cluster) forwardDatagrams(listener net.PacketConn, address string) {
 	buffer := make([]byte, 1500)
 	for {
 		length, source, err := listener.ReadFrom(buffer)
@@ -19,13 +26,13 @@ func forwardDatagrams(listener net.PacketConn, address string) {
 			return
 		}
 		if err == nil {
-			go forwardDatagram(listener, source, bytes.Clone(buffer[:length]), address)
+			go c.forwardDatagram(listener, source, bytes.Clone(buffer[:length]), address)
 		}
 	}
 }
 
 // forwardDatagram treats each error as the loss of a datagram.
-func forwardDatagram(listener net.PacketConn, source net.Addr, datagram []byte, address string) {
+func (c *cluster) forwardDatagram(listener net.PacketConn, source net.Addr, datagram []byte, address string) {
 	outbound, err := net.Dial("udp", address)
 	if err != nil {
 		return
@@ -36,5 +43,17 @@ func forwardDatagram(listener net.PacketConn, source net.Addr, datagram []byte, 
 	answer := make([]byte, 1500)
 	if length, err := outbound.Read(answer); err == nil {
 		_, _ = listener.WriteTo(answer[:length], source)
+		if bytes.HasPrefix(datagram, []byte(loadProbePrefix)) && bytes.HasSuffix(answer[:length], []byte{heavyLoad}) {
+			c.heavyLoadCount.Add(1)
+		}
+	}
+}
+
+// recordHeavyLoads annotates each second in which a replica has told a host to keep waiting for its relays, until ctx ends.
+func (r *runner) recordHeavyLoads(ctx context.Context) {
+	for start := history.Now(); sleep(ctx, time.Second) == nil; start = history.Now() {
+		if r.heavyLoadCount.Swap(0) > 0 {
+			r.appendInterval(&history.Event{Kind: history.KindHeavyLoad, Start: start})
+		}
 	}
 }
