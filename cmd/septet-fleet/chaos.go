@@ -66,7 +66,6 @@ The exit status is 1 if a promise was violated. The directory is then kept.`,
 	flags.DurationVar(&options.CertificateLifetime, "cert-lifetime", 20*time.Second, "certificate lifetime, which a cold restart outlasts")
 	flags.BoolVar(&hasNineReplicas, "nine", false, "run nine replicas in three sites instead of seven")
 	flags.BoolVar(&options.HasAgents, "agents", false, "also record the workloads of three agents, which the last three scenarios need")
-	flags.BoolVar(&options.BlocksUDP, "block-udp", false, "drop the datagrams to the replicas")
 	flags.Float64Var(&options.WriteRate, "writes-per-second", 30, "total rate of certificates and name changes")
 	return command
 }

@@ -58,6 +58,8 @@ type cluster struct {
 	network           *network
 	// forwardsDatagrams opens the replicas' ports for UDP.
 	forwardsDatagrams bool
+	// areHostsAhead is set while the replicas' clocks are behind.
+	areHostsAhead atomic.Bool
 	// heavyLoadCount counts the load probes that a replica has answered with a heavy load.
 	heavyLoadCount atomic.Int64
 	// observer is the runner's own client, which no partition affects.
@@ -82,7 +84,7 @@ func startCluster(ctx context.Context, options Options) (_ *cluster, err error) 
 	if err := errors.Join(os.Mkdir(filepath.Dir(septetPath), 0o755), os.Symlink(options.Executable, septetPath)); err != nil {
 		return nil, err
 	}
-	c := &cluster{fleetExecutable: options.Executable, forwardsDatagrams: !options.BlocksUDP, canLie: map[string]bool{}, hostProcesses: map[string]*devcluster.Process{}}
+	c := &cluster{fleetExecutable: options.Executable, forwardsDatagrams: options.HasAgents, canLie: map[string]bool{}, hostProcesses: map[string]*devcluster.Process{}}
 	c.network = newNetwork(c.identifyNode)
 	c.Cluster, err = devcluster.Open(ctx, devcluster.Options{
 		Executable: septetPath, Directory: options.Directory, BasePort: basePort, CertificateLifetime: options.CertificateLifetime, SiteSizes: options.SiteSizes,

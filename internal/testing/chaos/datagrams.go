@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/testing/history"
@@ -15,6 +16,7 @@ const (
 	datagramTimeout = 3 * time.Second
 	// A load probe starts with loadProbePrefix, and the answer of a replica with a backlog ends with heavyLoad.
 	loadProbePrefix, heavyLoad = "load", 2
+	maxProbeInterval           = 16 * time.Second
 )
 
 // forwardDatagrams forwards each datagram of listener to address, and its answer back, until listener is closed. No partition affects them.
@@ -49,11 +51,16 @@ func (c *cluster) forwardDatagram(listener net.PacketConn, source net.Addr, data
 	}
 }
 
-// recordHeavyLoads annotates each second in which a replica has told a host to keep waiting for its relays, until ctx ends.
+// recordHeavyLoads runs until ctx ends. A host whose relays fail keeps waiting for them after a report of a heavy load, as
+// docs/relays.md says, so its calls may fail until its next probe. A starved machine causes such reports.
 func (r *runner) recordHeavyLoads(ctx context.Context) {
 	for start := history.Now(); sleep(ctx, time.Second) == nil; start = history.Now() {
-		if r.heavyLoadCount.Swap(0) > 0 {
-			r.appendInterval(&history.Event{Kind: history.KindHeavyLoad, Start: start})
+		if r.heavyLoadCount.Swap(0) == 0 {
+			continue
+		}
+		r.appendInterval(&history.Event{Kind: history.KindHeavyLoad, Start: start})
+		for _, name := range slices.Concat(relayClientNames, agentNames[:len(agentNames)-1]) {
+			r.writer.Append(&history.Event{Kind: history.KindDegraded, Recorder: name, Start: start, End: history.Now().Add(maxProbeInterval + reconnectTime), Text: "heavy load"})
 		}
 	}
 }

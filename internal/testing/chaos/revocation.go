@@ -60,7 +60,7 @@ func (r *runner) revokeDeliveredCertificate(ctx context.Context, calls *recorder
 	if readCredentialFiles(a.Path(a.name, i.service), files) != nil {
 		return // The agent's recorder reports it.
 	}
-	if leaf, err := x509.ParseCertificate(files.Certificate); err == nil {
+	if leaf, err := x509.ParseCertificate(files.Certificate); err == nil && time.Until(leaf.NotAfter) > shortLifetime/2 {
 		r.revokeCertificate(ctx, calls, files, leaf.SerialNumber.Int64(), false)
 	}
 }

@@ -42,10 +42,8 @@ type Options struct {
 	SiteSizes []int
 	// WriteRate is the total of all recorders, per second.
 	WriteRate float64
-	// HasAgents adds agents with workloads, an RSA root, a JWT key, and the scenarios for them.
+	// HasAgents adds agents with workloads, an RSA root, a JWT key, and the scenarios for them. It also opens the replicas' ports for UDP.
 	HasAgents bool
-	// BlocksUDP makes the proxies drop the datagrams to the replicas.
-	BlocksUDP bool
 	Progress  io.Writer
 }
 

@@ -76,7 +76,7 @@ func newFixture(t testing.TB) *fixture {
 	f.genesisHash = hashMessage("genesis", tlog.Hash{}, f.genesis)
 	f.log = [][]byte{encode(1, tagGenesis, f.genesis)}
 	f.commitSlot()
-	f.rootCertificate = f.signCertificate(&x509.Certificate{IsCA: true, BasicConstraintsValid: true}, rootKey)
+	f.rootCertificate = f.signCertificate(&x509.Certificate{IsCA: true, BasicConstraintsValid: true, NotAfter: time.Unix(1<<32, 0)}, rootKey)
 	f.commitBoundary(encode(1, tagRoot, getPublicKey(rootKey), int64(0), int64(0), sha256.Sum256(f.rootCertificate.RawTBSCertificate)))
 	f.commitSlot(encode(1, tagChange, f.signRequest(31, encode(tagEnroll, "host", "dc", getPublicKey(hostKey)))))
 	f.issueCertificate("a", "10.0.0.1:1")
