@@ -134,6 +134,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Untrusted relays for names](relay-tier.md)
 - [Relays in the log: grant, discovery and priority](relay-discovery.md)
 - [Hosts call relays, and replicas only when those fail](relay-routing.md)
+- [Replicas ration the fallback with dial grants](dial-grants.md)
 - [DNS: one response builder, and a cache of its output](dns-fast-path.md)
 - [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)
 - [Each registration belongs to one incarnation of one process](incarnations.md)

@@ -68,5 +68,5 @@ dates a row with `now` of the last acknowledgement, plus the time since it creat
 A datagram is a random `u64` and a list of one or two rows, whose length takes two bytes. The answer repeats that number, with a list of one
 acknowledgement for each row, which is zero for an invalid one.
 
-The same port answers a load probe, which is the text `load` and a random `u64`. The answer repeats that number, with one byte: 0 without a quorum, 1 at a light load and 2 at a
-[heavy one](../docs/relays.md#when-relays-fail). A dial probe has the text `dial` instead, and asks for a connection for syncs: 1 grants it, 2 declines it, and 0 says that the replica is starting.
+The same port answers a [dial probe](dial-grants.md): the text `dial`, a `u8` that is 0 for calls and 1 for syncs, a random `u64`, and the `u64` cookie of the last answer, or 0.
+The answer is a `u8`, that random number and a cookie. 0 says that the replica is starting or, for calls, lacks a quorum; 1 grants the dial; 2 declines it; 3 asks for a probe with the cookie.

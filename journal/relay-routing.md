@@ -84,6 +84,8 @@ The price was that relays which all lied could hold a request of a fleet with 30
 
 ## The replicas say when to come
 
+[Dial grants](dial-grants.md) have since replaced the load probe of this section, and its last delay.
+
 All those delays guessed at something that the replicas know. The log's growth was no evidence either: peak churn alone adds over 1,000 entries a second.
 
 | Option | Verdict |
@@ -160,27 +162,28 @@ Admin and operator requests, status calls and polls of all members go directly t
 
 ### When relays fail
 
-Only the replicas know whether a slow relay is waiting for them. So a host whose call has stalled for 2.5 to 5 s asks them with a UDP datagram, at intervals that double from
-1 to 16 s. A replica's load is heavy while it has a backlog, the log grows by 5,000 entries a second, or it accepts 400 connections a second, and for 5 s after an outage.
+A host cannot tell a lying relay from one that waits for the replicas. So once a call has stalled for 2.5 to 5 s, it asks the replicas for dial grants with UDP datagrams, at intervals that double from
+1 to 16 s. It keeps each grant until it has those of f+1, which admit it for 30 s. A replica gives 300 grants a second, or 32 while it has a backlog or the log grows by 5,000 entries a second,
+and none during an outage and for 5 s after it. It keeps a reserve, from which each source address gets one grant in 30 s, after a cookie has proved the address.
 
 | The relays | A call goes to |
 |---|---|
 | One refuses the connection or sends an invalid reply | the next relay, at once |
 | Two send invalid replies or permanent refusals, or all refuse the connection | the replicas too, at once |
 | Both are silent | a third, of another datacenter, after 750 ms; four times as late if the call waits for a handshake |
-| They have no result, and f+1 replicas report a light load | the replicas too, at once. That is within 5 s of the call's start, or 10 s if two replicas lie. |
-| They have no result, and no replica answers datagrams | the replicas too, after 4 to 8 s for each relay that the host knows |
-| They have no result, and the replicas report a heavy load or no quorum, or only one or two answer | the replicas too, after a minute and up to 30 s for each relay, so that a long backlog brings few hosts at a time |
+| They have no result, and f+1 replicas grant a dial | the replicas too, at once. That is within 5 s of the call's start, or 10 s if two replicas lie, under any load. |
+| They have no result, and at most f replicas refuse, as when UDP is blocked | the replicas that do not refuse, after 4 to 8 s for each of at most 30 relays that the host knows |
+| They have no result, and f+1 replicas have no grant left | the replicas too, once the host has collected its grants |
 
-The last two delays count at most 30 relays, so the longest is 16 minutes. Anyone who reaches the replicas can cause a heavy load with connections, and a certificate with less time left can then expire behind lying relays.
-The delays run from the first of the host's calls of that type that the relays have not served, or from the first attempt of a request that has timed out. Only a heavy load can make a wait exceed two thirds of the timeout of a command or a Go call,
+Grants run out only when many addresses ask: seven busy replicas admit 75 hosts a second, and idle ones 700. So a backlog brings the replicas few hosts, and lying relays need about 1,000 addresses to delay another host.
+The delay without UDP runs from the first of the host's calls of that type that the relays have not served, or from the first attempt of a request that has timed out. Only a lack of grants can make a wait exceed two thirds of the timeout of a command or a Go call,
 or of what is left of a certificate that is being renewed. While a granted relay is connected, a replica spends about a fifth of a core on other handshakes.
 Once the replicas have served a call in the relays' place, the host's calls of that type go to both for 10 s to 5 minutes, until a relay answers first.
 Retries and dials of relays spend one budget, and those of replicas another: each allows one dial a second. A host has at most three relay connections, unless it has over 1,500 requests pending.
 
-A head dates a request. If the relays' heads advance, and both the host's monotonic clock and its wall clock suggest that they are old, the host asks the replicas, unless those report an outage or a heavy load.
+A head dates a request. If the relays' heads advance, and both the host's monotonic clock and its wall clock suggest that they are old, the host asks the replicas, unless those refuse it their grants.
 
 A sync has a deadline of its own. It tries three relays, and reaches the replicas 1.5 s before it. Faulty relays therefore cause no refused lookup while the
-replicas have capacity, but they can delay a first lookup or a change by up to 5 seconds. A host first asks a replica by datagram whether to dial it. Each admits 300 addresses a second,
+replicas have capacity, but they can delay a first lookup or a change by up to 5 seconds. A host first asks a replica by datagram whether to dial it. Each gives 300 such grants a second,
 until it serves 2,048 hosts, so slow relays do not bring a fleet to the replicas. After a replica has answered, syncs start at the replicas for 2.5 to 45 s, and reach the relays 1.5 s before their deadline.
 Once the replicas have confirmed an outage, a resolver asks them only every 2.5 to 45 s, so lying relays can prolong its refusals by that much. [names.md](../docs/names.md#dead-hosts) describes the fallback of heartbeats.

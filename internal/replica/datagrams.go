@@ -27,7 +27,7 @@ const (
 	datagramAccount = "datagrams"
 )
 
-// A datagramService answers heartbeats and load probes. It does so already while the node loads its state, since the hosts
+// A datagramService answers heartbeats and dial probes. It does so already while the node loads its state, since the hosts
 // dial a member that does not answer.
 type datagramService struct {
 	*process
@@ -51,18 +51,13 @@ func (p *process) serveDatagrams(address net.Addr) *datagramService {
 	return s
 }
 
-// answerProbe returns nil unless payload is a load probe or a dial probe.
+// answerProbe returns nil unless payload is a dial probe.
 func (s *datagramService) answerProbe(payload []byte, sender net.Addr) []byte {
 	if !s.isNodeOpen.Load() {
-		return protocol.AnswerProbeWhileStarting(payload)
+		return protocol.AnswerDialProbe(payload, func(protocol.DialProbe) (protocol.DialDecision, uint64) { return protocol.DialUnavailable, 0 })
 	}
-	if answer := protocol.AnswerLoadProbe(payload, s.node.GetLoad()); answer != nil {
-		return answer
-	}
-	return protocol.AnswerDialProbe(payload, func() bool {
-		address, _ := sender.(*net.UDPAddr)
-		return s.node.GrantDial(fairshare.GetSource(net.TCPAddrFromAddrPort(address.AddrPort())).String())
-	})
+	address, _ := sender.(*net.UDPAddr)
+	return s.node.AnswerDialProbe(payload, fairshare.GetSource(net.TCPAddrFromAddrPort(address.AddrPort())).String())
 }
 
 // recordRows returns nil if the replica stops.
@@ -119,8 +114,8 @@ func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.Heartbeat
 				case queue <- queuedColumn{column, answer}:
 				default: // A wait would leave the probes unanswered, and their hosts would dial.
 				}
-			} else if load := answerProbe(payload, message.Addr); load != nil {
-				answer.Buffers = [][]byte{load}
+			} else if decision := answerProbe(payload, message.Addr); decision != nil {
+				answer.Buffers = [][]byte{decision}
 				answers = append(answers, answer)
 			}
 		}

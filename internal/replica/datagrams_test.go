@@ -14,6 +14,12 @@ import (
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
+var encodedProbe, encodedGrant = wire.Marshal(&protocol.DialProbe{Nonce: 9}), wire.Marshal(&protocol.DialAnswer{Decision: protocol.DialGranted, Nonce: 9})
+
+func grantEveryProbe(payload []byte, _ net.Addr) []byte {
+	return protocol.AnswerDialProbe(payload, func(protocol.DialProbe) (protocol.DialDecision, uint64) { return protocol.DialGranted, 0 })
+}
+
 // A connected socket accepts only an answer from the address that it has dialled.
 func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
 	cases := [][2]string{{"127.0.0.1", "127.0.0.1"}, {"0.0.0.0", "127.0.0.1"}}
@@ -28,7 +34,7 @@ func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
 				acks = append(acks, protocol.HeartbeatAck{row[0]})
 			}
 			return acks
-		}, func(payload []byte, _ net.Addr) []byte { return protocol.AnswerLoadProbe(payload, protocol.LoadLight) })
+		}, grantEveryProbe)
 		conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", fmt.Sprint(addresses[1], ":", socket.LocalAddr().(*net.UDPAddr).Port)))
 		t.Cleanup(func() { _ = conn.Close() })
 		testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -40,9 +46,9 @@ func TestDatagramIsAnsweredFromItsDestination(t *testing.T) {
 		if expected := wire.Marshal(&heartbeat.ColumnAcks{Round: 5, Acks: []protocol.HeartbeatAck{{1}, {2}}}); string(actual) != string(expected) {
 			t.Errorf("%v: the first answer is %x, expected %x", addresses, actual, expected)
 		}
-		testutil.Must(conn.Write(protocol.EncodeLoadProbe(9)))
-		if load, isValid := protocol.ParseLoadAnswer(actual[:testutil.Must(conn.Read(actual))], 9); !isValid || load != protocol.LoadLight {
-			t.Errorf("%v: the load is %d with validity %t, expected %d", addresses, load, isValid, protocol.LoadLight)
+		testutil.Must(conn.Write(encodedProbe))
+		if actual = actual[:testutil.Must(conn.Read(actual))]; string(actual) != string(encodedGrant) {
+			t.Errorf("%v: the answer to the probe is %x, expected %x", addresses, actual, encodedGrant)
 		}
 	}
 }
@@ -56,7 +62,7 @@ func TestSocketIsReadWhileRowsWaitForTheLoop(t *testing.T) {
 		signalWaiting()
 		<-t.Context().Done()
 		return nil
-	}, func(payload []byte, _ net.Addr) []byte { return protocol.AnswerLoadProbe(payload, protocol.LoadHeavy) })
+	}, grantEveryProbe)
 	conn := testutil.Must(new(net.Dialer).DialContext(t.Context(), "udp", socket.LocalAddr().String()))
 	t.Cleanup(func() { _ = conn.Close() })
 	testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -68,19 +74,18 @@ func TestSocketIsReadWhileRowsWaitForTheLoop(t *testing.T) {
 		for range columnsPerProbe {
 			testutil.Must(conn.Write(column))
 		}
-		testutil.Must(conn.Write(protocol.EncodeLoadProbe(9)))
+		testutil.Must(conn.Write(encodedProbe))
 		length, err := conn.Read(answer)
-		if load, isValid := protocol.ParseLoadAnswer(answer[:length], 9); !isValid || load != protocol.LoadHeavy {
-			t.Fatalf("after %d columns the load is %d with error %v, expected %d", sentCount, load, err, protocol.LoadHeavy)
+		if string(answer[:length]) != string(encodedGrant) {
+			t.Fatalf("after %d columns the answer is %x with error %v, expected %x", sentCount, answer[:length], err, encodedGrant)
 		}
 	}
 }
 
 // A host dials a replica that does not answer its dial probe.
-func TestStartingReplicaAnswersBothProbes(t *testing.T) {
-	for _, probe := range [][]byte{protocol.EncodeLoadProbe(9), protocol.EncodeDialProbe(9)} {
-		if load, isValid := protocol.ParseLoadAnswer(new(datagramService).answerProbe(probe, nil), 9); !isValid || load != protocol.LoadUnavailable {
-			t.Errorf("probe %q gets the load %d with validity %t, expected %d", probe[:4], load, isValid, protocol.LoadUnavailable)
-		}
+func TestStartingReplicaAnswersProbes(t *testing.T) {
+	expected := wire.Marshal(&protocol.DialAnswer{Decision: protocol.DialUnavailable, Nonce: 9})
+	if actual := new(datagramService).answerProbe(encodedProbe, nil); string(actual) != string(expected) {
+		t.Errorf("the answer is %x, expected %x", actual, expected)
 	}
 }

@@ -420,7 +420,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A relay gave a host one share for each key that it had just retired](names/relay-admits-retired-keys.md)
 - [Any key could make a relay back off from all replicas](names/relay-charges-replicas-for-a-hosts-call.md)
 - [A relay's state file and a replica's pid file were written only once](names/relay-state-file-not-restored.md)
-- [Open: lying relays and a forged load hold a renewal for up to 16 minutes](names/forged-load-holds-a-renewal.md)
+- [Lying relays and a forged load held a renewal for up to 16 minutes](names/forged-load-holds-a-renewal.md)
 - [Silent relays kept a resolver from the replicas after an outage](names/relays-prolong-an-outage.md)
 - [A resolver that had left its relays refused lookups although they worked again](names/resolver-stays-with-failing-replicas.md)
 - [A small request of a run kept the whole frame alive](names/run-keeps-its-frame-alive.md)

@@ -141,12 +141,19 @@ func (c *call) callReplicas() {
 		c.policy.AwaitsHandshake = (*Peer).awaitsHandshake
 	}
 	c.set.getCaller().Start(c.policy)
-	if c.options.IsRedundant {
+	if c.options.IsRedundant && !c.needsDialProbe() {
 		c.set.ScheduleQuorumProbe(c.scope, func(p *Peer) bool { return slices.Contains(c.asked, p) })
 	}
 }
 
 func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
+	if peer := attempt.Replica; !peer.isRelay && c.needsDialProbe() && peer.getConnectionState() == calling.Disconnected {
+		return c.sendUnlessRefused(attempt)
+	}
+	return c.startExchange(attempt)
+}
+
+func (c *call) startExchange(attempt *calling.Attempt[*Peer]) (cancel func()) {
 	started := attempt.Replica.Connect().startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
 	c.exchanges = append(c.exchanges, started)
 	if c.options.OnAttempt != nil {

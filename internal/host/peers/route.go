@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
 )
 
 // Any number of relays may be faulty, so a call ViaRelays reaches the replicas in bounded time whatever they do. Yet a
@@ -21,21 +22,20 @@ const (
 	relaySilenceTimeout = 750 * time.Millisecond
 	// minRelayHedgeDelay lets a relay hedge its own call to a distant replica, before a read goes to the next relay.
 	minRelayHedgeDelay = 500 * time.Millisecond
-	// A call that the relays have not served for once to twice stallDelay goes to the replicas once those report a light load.
+	// A call that the relays have not served for once to twice stallDelay goes to the replicas once those admit the host.
 	stallDelay = 2500 * time.Millisecond
-	// If no replica answers datagrams, it goes there after once to twice fallbackDelayPerRelay for each relay of the fleet, whose
-	// number stands for that of the hosts. Near a final deadline it does unless they report a heavy load.
-	fallbackDelayPerRelay = 4 * time.Second
-	// Faulty relays may cause that load, so it goes there in any case after minForcedDelay, and up to forcedDelayPerRelay for each of
-	// at most maxCountedRelays. A real backlog of that length then sends the replicas a few hosts at a time.
-	minForcedDelay, forcedDelayPerRelay = time.Minute, 30 * time.Second
-	maxCountedRelays                    = 30
+	// Datagrams may be blocked. Unless f+1 replicas refuse, it therefore goes there near a final deadline, or after once to twice
+	// fallbackDelayPerRelay for each of at most maxCountedRelays relays, whose number stands for that of the hosts.
+	fallbackDelayPerRelay, maxCountedRelays = 4 * time.Second, 30
 	// After the replicas have served a call that the relays did not, calls go to both for twice as long as that has
 	// lasted, within these bounds.
 	minBypassDuration, maxBypassDuration = 10 * time.Second, 5 * time.Minute
 )
 
-var errNoRelays = errors.New("the host knows no relay")
+var (
+	errNoRelays = errors.New("the host knows no relay")
+	errNoGrant  = protocol.RefuseFor(time.Second, schema.Unavailable, "replica grants no dial to a host that has relays")
+)
 
 // A Route selects the peers that get a call.
 type Route uint8
@@ -55,7 +55,7 @@ type relayHealth struct {
 	records []*relayRecord
 	// unservedSince is nil before the first timeout of a request. See unserved.go.
 	unservedSince map[requestSubject]*time.Duration
-	// fallbackPosition places the host's delays within their ranges. A draw for each call would favour the shortest.
+	// fallbackPosition places the host's delay within its range. A draw for each call would favour the shortest.
 	fallbackPosition float64
 }
 
@@ -102,6 +102,8 @@ type relayedCall struct {
 	failed []*Peer
 	// isBypassing is set if the replicas were called from the start.
 	isBypassing bool
+	// isOverdue is set once only the refusal of f+1 replicas keeps the call from them.
+	isOverdue bool
 }
 
 func (c *call) callRelays() {
@@ -147,36 +149,63 @@ func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
 func (c *call) handleStall() {
 	s, r := c.set, c.relayed
 	r.record.markStalled(c.startedAt)
-	s.awaitLightLoad(c.scope, c.fallBackToReplicas)
+	s.awaitAdmission(c.scope, c.fallBackIfOverdue, c.fallBackToReplicas)
 	if s.relays.fallbackPosition == 0 {
 		s.relays.fallbackPosition = s.env.Random.Float64()
 	}
-	relayCount := min(s.relays.knownCount, maxCountedRelays)
-	getEnd := func(delay, spread time.Duration) time.Duration {
-		return min(r.waitStart, r.record.stalledSince) + delay + time.Duration(s.relays.fallbackPosition*float64(spread))
+	minDelay := fallbackDelayPerRelay * time.Duration(min(s.relays.knownCount, maxCountedRelays))
+	overdueAt := min(r.waitStart, r.record.stalledSince) + time.Duration((1+s.relays.fallbackPosition)*float64(minDelay))
+	delay := overdueAt - s.env.Now()
+	if c.scope.IsDeadlineFinal() {
+		delay = c.limitFallbackDelay(overdueAt - c.startedAt)
 	}
-	c.scope.After(getEnd(minForcedDelay, forcedDelayPerRelay*time.Duration(relayCount))-s.env.Now(), c.fallBackToReplicas)
-	delay := fallbackDelayPerRelay * time.Duration(relayCount)
-	c.scope.After(getEnd(delay, delay)-s.env.Now(), func() {
-		if s.env.Now() >= s.loadWatch.answerExpiry {
-			c.fallBackUnlessLoadIsHeavy()
-		}
+	c.scope.After(delay, func() {
+		r.isOverdue = true
+		c.fallBackIfOverdue()
 	})
-	if remaining, _ := c.scope.GetRemainingTime(); c.scope.IsDeadlineFinal() {
-		c.scope.After(c.limitFallbackDelay(s.env.Now()+remaining-c.startedAt), c.fallBackUnlessLoadIsHeavy)
-	}
 }
 
-func (c *call) fallBackUnlessLoadIsHeavy() {
-	if c.policy != nil {
+// fallBackIfOverdue asks all replicas first, since a round of probes may ask only one. A caller with a final deadline learns of an
+// outage from the replicas, which still serve reads.
+func (c *call) fallBackIfOverdue() {
+	s, ignoresOutage := c.set, c.scope.IsDeadlineFinal()
+	if !c.relayed.isOverdue || c.policy != nil || s.isRefused(ignoresOutage) {
 		return
 	}
-	timeout := min(loadProbeTimeout, (c.set.env.Now()-c.startedAt)/8)
-	c.set.pollLoads(c.scope, c.set.listProbeAddresses(), timeout, func(load protocol.Load) bool { return load == protocol.LoadHeavy }, func(isHeavy bool) {
-		if !isHeavy {
+	s.requestGrants(c.scope, s.listProbeAddresses(), min(grantPollTimeout, (s.env.Now()-c.startedAt)/8), func(int) {
+		if !s.isRefused(ignoresOutage) {
 			c.fallBackToReplicas()
 		}
 	})
+}
+
+// needsDialProbe reports whether the call has gone to the replicas only because those were silent. They may be down, and must
+// not be dialled by the whole fleet when they return.
+func (c *call) needsDialProbe() bool {
+	return c.relayed != nil && c.relayed.isOverdue && !c.scope.IsDeadlineFinal() && !c.set.isAdmitted()
+}
+
+// sendUnlessRefused dials the replica of attempt if that grants it or stays silent.
+func (c *call) sendUnlessRefused(attempt *calling.Attempt[*Peer]) (cancel func()) {
+	s, scope, address := c.set, c.scope.NewChild(), attempt.Replica.address
+	isRefused := func() bool { return s.env.Now() < s.grants.getRecord(address).refusedUntil && !s.isAdmitted() }
+	var addresses []string
+	if !isRefused() {
+		addresses = []string{address}
+	}
+	cancelExchange := func() {}
+	s.requestGrants(scope, addresses, dialProbeTimeout, func(int) {
+		if isRefused() {
+			attempt.Finish(0, errNoGrant)
+		} else {
+			cancelExchange = c.startExchange(attempt)
+		}
+		scope.Close()
+	})
+	return func() {
+		scope.Close()
+		cancelExchange()
+	}
 }
 
 // findConnectedRelay returns the most preferred one, or nil.

@@ -76,11 +76,11 @@ type Set struct {
 	caller   *calling.Caller[*Peer]
 	replicas []*Peer
 	// editRank, unless nil, changes the preference for a member.
-	editRank  func(*calling.Replica[*Peer], *schema.Member)
-	relays    relaySet
-	probe     quorumProbe
-	loadWatch loadWatch
-	counters  struct{ dials, submits, hedges, probes, relayDials atomic.Int64 }
+	editRank func(*calling.Replica[*Peer], *schema.Member)
+	relays   relaySet
+	probe    quorumProbe
+	grants   grantCollector
+	counters struct{ dials, submits, hedges, probes, relayDials atomic.Int64 }
 }
 
 // New returns a Set without connections. It reads the relay file, so a Set with a Storage must precede the start of the loop.

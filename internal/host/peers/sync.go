@@ -70,14 +70,13 @@ func (p *Peer) askForDial(done func(error)) {
 		e.After(0, func() { done(errDialDeclined) })
 		return
 	}
-	scope, nonce := e.Lifetime.WithTimeout(dialProbeTimeout), e.Random.Uint64()
+	scope := e.Lifetime.WithTimeout(dialProbeTimeout)
 	var err error
 	scope.OnCancel(func() { done(cmp.Or(e.Lifetime.Err(), err)) })
-	p.set.config.Network.SendDatagram(scope, p.address, protocol.EncodeDialProbe(nonce), func(answer []byte) {
-		switch load, isValid := protocol.ParseLoadAnswer(answer, nonce); {
-		case isValid && load == protocol.LoadUnavailable:
+	p.set.sendDialProbe(scope, p.address, protocol.DialForSyncs, func(decision protocol.DialDecision) {
+		if decision == protocol.DialUnavailable {
 			err = errReplicaStarting
-		case isValid && load == protocol.LoadHeavy:
+		} else if decision != protocol.DialGranted {
 			err, p.declinedUntil = errDialDeclined, e.Now()+backoff.Draw(e.Random, declineDuration, 2*declineDuration)
 		}
 		scope.Close()

@@ -103,7 +103,7 @@ func (r *Reader) fetchHeadFromMembers(done func(error)) {
 
 // fetchHeadViaRelays accepts an advancing head that matches the wall clock. After an outage the log's age lags on every host, and they
 // must not all ask f+1 members. Relays can replay old heads at any pace, so the members decide about any other advancing head.
-// The heads that relays have stored before a cold restart look the same, so it awaitsWallClock while the members start or are busy.
+// The heads that relays have stored before a cold restart look the same, so it awaitsWallClock while the members refuse the host.
 func (r *Reader) fetchHeadViaRelays(caller *sched.Scope, awaitsWallClock bool, done func(error)) {
 	checkHead := func() error {
 		err := r.checkHeadIsRecent()
@@ -124,8 +124,8 @@ func (r *Reader) fetchHeadViaRelays(caller *sched.Scope, awaitsWallClock bool, d
 			r.recordFetch(true)
 			done(nil)
 		default:
-			r.peers.ProbeForBacklog(func(hasBacklog bool) {
-				if hasBacklog {
+			r.peers.RequestAdmission(func(isRefused bool) {
+				if isRefused {
 					r.fetchHeadViaRelays(caller, true, done)
 				} else {
 					r.fetchHeadFromMembers(done)

@@ -115,7 +115,6 @@ type Node struct {
 	sizeMarks       *sizeMarks
 	checkpointReads checkpointReads
 	lag             lagDetector
-	loadMeter       loadMeter
 	dialGrants      dialGrants
 
 	activationTimers activationTimers
@@ -146,7 +145,7 @@ func Open(config Config) (*Node, error) {
 // Start connects to the peers and continues the start path.
 func (n *Node) Start() {
 	n.startLiveness()
-	n.startLoadMeter()
+	n.startDialGrants()
 	n.names = n.newNameServer()
 	if n.isKeyChainStale {
 		n.openFailure = cmp.Or(n.openFailure, n.keys.WriteChain(n.chain))

@@ -54,7 +54,6 @@ type Session struct {
 // NewSession returns the Session of a client that has proved key, which is zero if it is anonymous.
 // Send is called on the loop and must not block.
 func (n *Node) NewSession(key schema.PublicKey, send func(protocol.Frame)) *Session {
-	n.loadMeter.sessionCount++
 	return &Session{node: n, key: key, send: send, client: n.frontend.NewClient(key), queries: rate.NewLimiter(queryRate, queryBurst)}
 }
 

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"cmp"
-
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -37,13 +35,14 @@ func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload 
 // answerDatagram returns no answer or one. The rows pass through a session of key, so that a liar's behaviours apply.
 func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte {
 	p.chargeMessage(len(payload))
-	if answer := protocol.AnswerProbeWhileStarting(payload); answer != nil && p.replica.ClaimsToStart {
-		return [][]byte{answer}
+	if p.replica.OnDatagram != nil {
+		p.replica.OnDatagram()
 	}
-	if answer := protocol.AnswerLoadProbe(payload, cmp.Or(p.replica.ClaimedLoad, p.node.GetLoad())); answer != nil {
-		return [][]byte{answer}
+	answer := p.node.AnswerDialProbe(payload, key.String())
+	if claimed := p.replica.ClaimedDialDecision; claimed != nil {
+		answer = protocol.AnswerDialProbe(payload, func(protocol.DialProbe) (protocol.DialDecision, uint64) { return *claimed, 0 })
 	}
-	if answer := protocol.AnswerDialProbe(payload, func() bool { return p.replica.ClaimedLoad != protocol.LoadHeavy && p.node.GrantDial(key.String()) }); answer != nil {
+	if answer != nil {
 		return [][]byte{answer}
 	}
 	return heartbeat.AnswerDatagrams([]*heartbeat.Column{heartbeat.ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) (acks []protocol.HeartbeatAck) {

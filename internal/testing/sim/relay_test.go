@@ -219,8 +219,8 @@ func TestResolverSeldomDialsReplicasDuringAnOutage(t *testing.T) {
 }
 
 // Each relay accepts the request and withholds its outcome.
-func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheLogIsBusy(t *testing.T) {
-	for name, floodCount := range map[string]int{"idle": 0, "busy": 1500} {
+func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheReplicasDecline(t *testing.T) {
+	for name, test := range map[string]struct{ floodCount, declinerCount int }{"idle": {}, "busy": {floodCount: 1500}, "declining": {declinerCount: 5}} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, 0, 0)
 			require(t, workload.Drain(time.Minute))
@@ -228,14 +228,15 @@ func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheLogIsBusy(t *testing.T) {
 				r.Lie("drop-outcomes")
 			}
 			for _, replica := range cluster.Replicas[:3] {
-				workload.FloodRegistrations(replica, floodCount)
+				workload.FloodRegistrations(replica, test.floodCount)
 			}
+			claimDialDecision(protocol.DialDeclined, cluster.Replicas[:test.declinerCount]...)
 			var outcome []error
 			request := submit.Request{Build: submit.Fixed(workload.buildIssue("billing", 0))}
 			workload.Submitter.Execute(workload.Lifetime.WithExpectedTimeout(3*time.Second), request, func(_ *submit.Result, err error) { outcome = append(outcome, err) })
 			require(t, cluster.RunFor(3*time.Second))
-			if isBusy := floodCount > 0; slices.Equal(outcome, []error{nil}) == isBusy || (workload.ReplicaDialCount == 0) != isBusy {
-				t.Errorf("outcomes are %v after %d dials of replicas, expected a fallback only if the log is idle", outcome, workload.ReplicaDialCount)
+			if isDeclined := test.declinerCount > 0; slices.Equal(outcome, []error{nil}) == isDeclined && test.floodCount == 0 || (workload.ReplicaDialCount == 0) != isDeclined {
+				t.Errorf("outcomes are %v after %d dials of replicas, expected a fallback unless the replicas decline", outcome, workload.ReplicaDialCount)
 			}
 		})
 	}

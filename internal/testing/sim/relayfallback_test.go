@@ -3,11 +3,11 @@ package sim
 import (
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/names"
@@ -15,23 +15,30 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+func claimDialDecision(decision protocol.DialDecision, replicas ...*Replica) {
+	for _, replica := range replicas {
+		replica.ClaimedDialDecision = &decision
+	}
+}
+
 // The relays withhold each certificate. The first timeout of a renewal is shorter than the longest delay of the fallback.
 func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
 	for name, test := range map[string]struct {
-		heavyCount     int
-		dropsDatagrams bool
-		timeout        time.Duration
+		// The first declinerCount replicas decline every dial, and the last unreachableCount get no datagram.
+		declinerCount, unreachableCount int
+		timeout                         time.Duration
 	}{
-		"light load":        {timeout: 5500 * time.Millisecond},
-		"two replicas lie":  {heavyCount: 2, timeout: 10 * time.Second},
-		"without datagrams": {dropsDatagrams: true, timeout: 130 * time.Second},
-		"heavy load":        {heavyCount: 7, timeout: 545 * time.Second},
+		"correct replicas":             {timeout: 5500 * time.Millisecond},
+		"two replicas lie":             {declinerCount: 2, timeout: 10 * time.Second},
+		"without datagrams":            {unreachableCount: 7, timeout: 130 * time.Second},
+		"datagrams reach two replicas": {unreachableCount: 5, timeout: 130 * time.Second},
+		"datagrams reach only liars":   {declinerCount: 2, unreachableCount: 5, timeout: 130 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, make([]int, 16)...)
-			cluster.DropsDatagrams = test.dropsDatagrams
-			for _, replica := range cluster.Replicas[:test.heavyCount] {
-				replica.ClaimedLoad = protocol.LoadHeavy
+			claimDialDecision(protocol.DialDeclined, cluster.Replicas[:test.declinerCount]...)
+			for _, replica := range cluster.Replicas[7-test.unreachableCount:] {
+				replica.DropsDatagrams = true
 			}
 			if elapsed := measureWithheldRenewal(t, cluster, workload); elapsed > test.timeout {
 				t.Errorf("the renewal has taken %v, expected at most %v", elapsed, test.timeout)
@@ -40,17 +47,13 @@ func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
 	}
 }
 
-// Two liars claim a light load, and the other replicas have a heavy one or no quorum.
+// Two liars grant every dial, and the other replicas have no grant left or no quorum.
 func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 	for name, isOutage := range map[string]bool{"backlog": false, "outage": true} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, make([]int, 8)...)
-			for index, replica := range cluster.Replicas {
-				if index < 2 {
-					replica.ClaimedLoad = protocol.LoadLight
-				} else if !isOutage {
-					replica.ClaimedLoad = protocol.LoadHeavy
-				}
+			if claimDialDecision(protocol.DialGranted, cluster.Replicas[:2]...); !isOutage {
+				claimDialDecision(protocol.DialDeclined, cluster.Replicas[2:]...)
 			}
 			client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head})
 			workload.Crash()
@@ -67,32 +70,103 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 			if client.ReplicaDialCount > 0 || client.DatagramCount == 0 || client.DatagramCount > 6*(1+7) {
 				t.Errorf("%d dials of replicas and %d datagrams, expected no dial and at most six probes", client.ReplicaDialCount, client.DatagramCount)
 			}
+			if !isOutage { // With five faulty replicas, two refusals prove nothing.
+				if require(t, cluster.RunFor(50*time.Second)); client.ReplicaDialCount > 0 {
+					t.Errorf("%d dials of replicas after the delay for blocked datagrams, expected none", client.ReplicaDialCount)
+				}
+			}
 		})
 	}
 }
 
-// The hosts of a long backlog must not reach the replicas together, however many calls each has.
-func TestHostsLeaveTheirRelaysOneByOneUnderAHeavyLoad(t *testing.T) {
-	const hostCount, relayCount = 24, 12
-	cluster, workload := bootWithRelays(t, make([]int, relayCount)...)
-	for _, replica := range cluster.Replicas {
-		replica.ClaimedLoad = protocol.LoadHeavy
-	}
+// The silence of stopped replicas looks like blocked datagrams, so each call of a running fleet is overdue when they return.
+func TestOverdueCallDialsNoReplicaThatHasReturnedAndRefuses(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 0, 0)
+	client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head})
+	workload.Crash()
 	for _, r := range cluster.Relays {
 		r.Lie("drop-requests")
 	}
-	var clients []*Client
-	for number := range hostCount * 5 {
-		if number < hostCount {
-			clients = append(clients, cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head}))
-		}
-		client := clients[number%hostCount]
+	var outcomes []error
+	client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", 0))}, func(_ *submit.Result, err error) { outcomes = append(outcomes, err) })
+	require(t, cluster.RunFor(time.Second))
+	crashAll(cluster.Replicas...)
+	require(t, cluster.RunUntil(time.Minute, "the call is overdue", func() bool { return client.ReplicaDialCount > 3 }))
+	require(t, cluster.RunFor(20*time.Second))
+	dialCount := client.ReplicaDialCount // No probe is pending right after a dial.
+	require(t, cluster.RunUntil(time.Minute, "the host dials again", func() bool { return client.ReplicaDialCount > dialCount }))
+	require(t, cluster.RunFor(100*time.Millisecond))
+	claimDialDecision(protocol.DialDeclined, cluster.Replicas...)
+	startAll(cluster.Replicas...)
+	client.ReplicaDialCount = 0
+	if require(t, cluster.RunFor(20*time.Second)); client.ReplicaDialCount > 0 || len(outcomes) > 0 {
+		t.Errorf("%d dials of replicas and the outcomes %v, expected none", client.ReplicaDialCount, outcomes)
+	}
+	for _, replica := range cluster.Replicas {
+		replica.ClaimedDialDecision = nil
+	}
+	require(t, cluster.RunUntil(25*time.Second, "the call has ended", func() bool { return len(outcomes) > 0 }))
+	require(t, outcomes[0])
+}
+
+// A replica's rate of grants bounds the hosts that leave their relays, however many calls each has and however long they wait.
+// Under contention no host has f+1 grants at once, so it must keep them.
+func TestHostLeavesItsRelaysOnceItHasCollectedEnoughGrants(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 0, 0)
+	for _, r := range cluster.Relays {
+		r.Lie("drop-requests")
+	}
+	client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head})
+	workload.Crash()
+	for number := range 5 {
 		client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", number))}, func(*submit.Result, error) {})
 	}
-	workload.Crash()
-	require(t, cluster.RunFor(100*time.Second))
-	if waiting := slices.DeleteFunc(clients, func(c *Client) bool { return c.ReplicaDialCount > 0 }); len(waiting) < hostCount*2/3 {
-		t.Errorf("%d of %d hosts have dialled no replica, expected at least two thirds", len(waiting), hostCount)
+	for grantCount, granting := range cluster.Replicas[:3] {
+		if client.ReplicaDialCount > 0 {
+			t.Fatalf("the host has dialled %d replicas with %d grants, expected none", client.ReplicaDialCount, grantCount)
+		}
+		claimDialDecision(protocol.DialDeclined, cluster.Replicas...)
+		granting.ClaimedDialDecision = nil
+		require(t, cluster.RunFor(70*time.Second))
+	}
+	if client.ReplicaDialCount == 0 {
+		t.Error("the host has dialled no replica with three grants")
+	}
+}
+
+// A flood of sessions, and of probes from forged addresses and from those of the relays, precedes each probe of the host.
+func TestShortCertificateIsRenewedInTimeDespiteLyingRelaysAndAFlood(t *testing.T) {
+	skipIfShortened(t)
+	t.Parallel()
+	cluster := New(Options{Seed: *seedFlag, Parameters: schema.DefaultParameters(time.Minute)})
+	startAll(cluster.Replicas...)
+	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
+	_, err := cluster.StartRelays(0, 0, 0)
+	require(t, err)
+	agent := startAgent(t, cluster, "h0")
+	require(t, cluster.RunFor(10*time.Second))
+	withholdCertificates(cluster)
+	for _, replica := range cluster.Replicas {
+		sched.Every(agent.Scheduler, 100*time.Millisecond, func() {
+			for range 60 {
+				replica.Node.NewSession(schema.PublicKey{}, func(protocol.Frame) {}).Close()
+			}
+		})
+		var answers [3]protocol.DialAnswer
+		replica.OnDatagram = func() {
+			for number := range 300 {
+				answer := &answers[number%len(answers)]
+				probe := wire.Marshal(&protocol.DialProbe{Cookie: answer.Cookie})
+				replica.Node.AnswerDialProbe(probe, fmt.Sprint("forged", cluster.Now(), number))
+				require(t, wire.Unmarshal(replica.Node.AnswerDialProbe(probe, fmt.Sprint("relay", number%len(answers))), answer))
+			}
+		}
+	}
+	for range 100 {
+		require(t, cluster.RunFor(time.Second))
+		if usable, _ := agent.identities[agent.Name].GetUsableCredential(); usable == nil {
+			t.Fatalf("the certificate has expired at %v", cluster.Now())
+		}
 	}
 }
 
@@ -131,9 +205,7 @@ func TestSyncsDialNoReplicaThatDeclines(t *testing.T) {
 		t.Run(fmt.Sprint(declinerCount), func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, 0, 0, 1)
 			require(t, workload.Drain(time.Minute))
-			for _, replica := range cluster.Replicas[:declinerCount] {
-				replica.ClaimedLoad = protocol.LoadHeavy
-			}
+			claimDialDecision(protocol.DialDeclined, cluster.Replicas[:declinerCount]...)
 			isSilent := true
 			for _, r := range cluster.Relays {
 				r.FilterReply = func(call, reply protocol.Message) protocol.Message {
@@ -156,9 +228,7 @@ func TestSyncsDialNoReplicaThatDeclines(t *testing.T) {
 func TestSyncsDialAReplicaOnlyOnceItHasStarted(t *testing.T) {
 	cluster, workload := bootWithRelays(t, 0, 0, 1)
 	require(t, workload.Drain(time.Minute))
-	for _, replica := range cluster.Replicas {
-		replica.ClaimsToStart = true
-	}
+	claimDialDecision(protocol.DialUnavailable, cluster.Replicas...)
 	for _, r := range cluster.Relays {
 		r.FilterReply = func(call, reply protocol.Message) protocol.Message {
 			if isMessage[*protocol.Sync](call) {
@@ -171,7 +241,7 @@ func TestSyncsDialAReplicaOnlyOnceItHasStarted(t *testing.T) {
 		t.Errorf("the host has dialled starting replicas %d times, expected 0", workload.ReplicaDialCount)
 	}
 	for _, replica := range cluster.Replicas {
-		replica.ClaimsToStart = false
+		replica.ClaimedDialDecision = nil
 	}
 	require(t, cluster.RunUntil(time.Minute, "the resolver is fresh", func() bool { return workload.resolver.Status().TTL > 0 }))
 }

@@ -24,10 +24,10 @@ const maxWorkDuration = time.Millisecond
 
 // A Replica is one machine: its disks and clock, and the process that may be running on it.
 type Replica struct {
-	// ClaimedLoad, unless zero, replaces its answer to load probes.
-	ClaimedLoad protocol.Load
-	// ClaimsToStart makes it answer probes as it does while it loads its state.
-	ClaimsToStart bool
+	// ClaimedDialDecision, unless nil, replaces its decision about each dial probe.
+	ClaimedDialDecision *protocol.DialDecision
+	// OnDatagram, unless nil, precedes its answer to each datagram.
+	OnDatagram func()
 	// DropsDatagrams makes the network lose the UDP traffic to it.
 	DropsDatagrams bool
 	// Member describes it as it was initialized. The ID is zero.

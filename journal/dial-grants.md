@@ -1,0 +1,46 @@
+# Replicas ration the fallback with dial grants
+
+## Problem
+
+A host left its relays once f+1 replicas [reported a light load](relay-routing.md#the-replicas-say-when-to-come), and otherwise after up to 16 minutes. Anyone could
+[cause a heavy load](bugs/names/forged-load-holds-a-renewal.md), so lying relays let a certificate of one minute expire. Shorter delays had twice brought
+[100,000 hosts to the replicas](large-fleet-on-separate-machines.md), which then committed 13 to 1,400 entries a second.
+
+The load was the wrong question. A busy replica can serve one more host, and an idle one cannot serve 100,000. What matters is how many hosts want to come.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| Count only the load of enrolled keys | A relay has one, and can cause a real backlog with its hosts' requests. |
+| Fall back near the certificate's expiry, whatever the load | After an outage of half an hour, a million certificates near their expiry within 12 minutes, so every host dials within about 70 s. That is run g again. |
+| A proof that the relay has delivered the request | In a burst a correct relay queues it for up to a minute, and has no proof. |
+| Requests over UDP | The reply has several kB, which needs fragmentation and a defence against amplification. |
+| Grants for a MAC under the heartbeat key | A replica holds that key only for hosts with an incarnation. Others would cost it 55 µs for each forged probe. And it shares handshakes by source address anyway. |
+| **Grants at a fixed rate, with a reserve for each proven source address** | Chosen. |
+
+I had rejected a token bucket before, for two reasons. Each has a remedy:
+
+- *A relay can empty it with datagrams.* Half of the bucket is a reserve, from which an address gets one grant in 30 s. A cookie, as in DTLS, proves the address. To keep the reserve
+  empty takes 32 × 30 = 960 real addresses.
+- *A host needs tokens of f+1 members, so under contention nearly all are wasted.* It keeps them. In a short backlog few hosts collect three, and in a long one no grant is lost.
+
+The load now only selects the rate. The rate of sessions as a load, the forced delay and the separate probe for syncs are deleted. Syncs have a second bucket of the same kind, so forged addresses no longer use up theirs.
+
+## The rate
+
+32 a second admits 32 × 7 / 3 = 75 hosts a second. If all relays of 100,000 hosts lie and keep the replicas busy, each host comes once in 22 minutes on average, and a certificate of an hour has 24 left at its latest renewal.
+Two replicas that grant everything raise that to 160 hosts a second, or 70 dials for each replica. They can also withhold their grants and then give all at once, which admits every host that holds one correct grant, within the 16 s of its probes.
+
+## Silence
+
+Blocked UDP and stopped replicas look alike. A host that has fewer than f+1 refusals falls back after a delay that follows the fleet's size, so after a long outage every running host had done so, and dialled the replicas within
+a second of their return. Such a call now probes before each dial, and dials only a replica that grants it or stays silent for 200 ms. A host dials once a second, so about a fifth of them still have a probe pending when the replicas return.
+
+## Open
+
+- That fifth is an estimate. A longer interval between dials that the kernel has refused would lower it.
+- A host whose relays all refuse the connection dials without a grant.
+- Hosts behind one NAT address share one grant of the reserve.
