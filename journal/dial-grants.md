@@ -27,7 +27,10 @@ I had rejected a token bucket before, for two reasons. Each has a remedy:
   empty takes 32 × 30 = 960 real addresses.
 - *A host needs tokens of f+1 members, so under contention nearly all are wasted.* It keeps them. In a short backlog few hosts collect three, and in a long one no grant is lost.
 
-The load now only selects the rate. The rate of sessions as a load, the forced delay and the separate probe for syncs are deleted. Syncs have a second bucket of the same kind, so forged addresses no longer use up theirs.
+The load now only selects the rate. The rate of sessions as a load and the separate probe for syncs are deleted. Syncs have a second bucket of the same kind, so forged addresses no longer use up theirs.
+
+**Wrong guess:** that the forced delay could go too. The second reader noted that a subnet usually shares one /64, so a liar in it takes the subnet's grant in each period, for ever.
+A host therefore still admits itself after 4 to 16 minutes. That was 1 to 16, and bursts of 76 s brought up to 1,922 sockets.
 
 ## The rate
 
@@ -43,4 +46,4 @@ a second of their return. Such a call now probes before each dial, and dials onl
 
 - That fifth is an estimate. A longer interval between dials that the kernel has refused would lower it.
 - A host whose relays all refuse the connection dials without a grant.
-- Hosts behind one NAT address share one grant of the reserve.
+- Hosts behind one NAT address or in one /64 share one grant of the reserve, so a liar among them can hold their renewals until the forced delay. Grants for host keys would end that.

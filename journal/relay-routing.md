@@ -173,9 +173,9 @@ and none during an outage and for 5 s after it. It keeps a reserve, from which e
 | Both are silent | a third, of another datacenter, after 750 ms; four times as late if the call waits for a handshake |
 | They have no result, and f+1 replicas grant a dial | the replicas too, at once. That is within 5 s of the call's start, or 10 s if two replicas lie, under any load. |
 | They have no result, and at most f replicas refuse, as when UDP is blocked | the replicas that do not refuse, after 4 to 8 s for each of at most 30 relays that the host knows |
-| They have no result, and f+1 replicas have no grant left | the replicas too, once the host has collected its grants |
+| They have no result, and f+1 replicas have no grant left | the replicas too, once the host has collected its grants, or after 4 minutes and up to 24 s for each of those relays |
 
-Grants run out only when many addresses ask: seven busy replicas admit 75 hosts a second, and idle ones 700. So a backlog brings the replicas few hosts, and lying relays need about 1,000 addresses to delay another host.
+Grants run out only when many addresses ask: seven busy replicas admit 75 hosts a second, and idle ones 700. So a backlog brings the replicas few hosts, and lying relays need about 1,000 addresses, or its own, to delay another host.
 The delay without UDP runs from the first of the host's calls of that type that the relays have not served, or from the first attempt of a request that has timed out. Only a lack of grants can make a wait exceed two thirds of the timeout of a command or a Go call,
 or of what is left of a certificate that is being renewed. While a granted relay is connected, a replica spends about a fifth of a core on other handshakes.
 Once the replicas have served a call in the relays' place, the host's calls of that type go to both for 10 s to 5 minutes, until a relay answers first.

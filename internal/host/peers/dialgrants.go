@@ -20,6 +20,11 @@ const (
 	minProbeDelay, maxProbeDelay = time.Second, 16 * time.Second
 	// A refusal of a grant shows for refusalLifetime that datagrams reach the replica.
 	refusalLifetime = 3 * maxProbeDelay
+	// An attacker that shares the host's address, or has very many, can take all its grants. So a host admits itself once it has
+	// waited for minForcedDelay, and up to forcedDelayPerRelay for each counted relay.
+	minForcedDelay, forcedDelayPerRelay = 4 * time.Minute, 24 * time.Second
+	// answerTimeout lets a grant count after the poll that has asked for it.
+	answerTimeout = 2 * grantPollTimeout
 )
 
 // A grantCollector probes the replicas while any call waits for admission.
@@ -32,6 +37,8 @@ type grantCollector struct {
 	// failureCount counts the rounds since the last admission. The next may start at nextProbeAt.
 	failureCount int
 	nextProbeAt  time.Duration
+	// waitDuration sums the time of those rounds, and of those before a pause of less than minForcedDelay.
+	waitDuration time.Duration
 	// firstIndex selects the replica that the last round has asked first.
 	firstIndex int
 	// records has an entry for each address that was probed.
@@ -47,6 +54,8 @@ type probeRecord struct {
 
 func (r *probeRecord) isGranted() bool { return r.decision == protocol.DialGranted }
 
+func (r *probeRecord) isRefusing(now time.Duration) bool { return now < r.refusedUntil }
+
 func (g *grantCollector) getRecord(address string) *probeRecord {
 	if g.records[address] == nil {
 		if g.records == nil {
@@ -57,10 +66,14 @@ func (g *grantCollector) getRecord(address string) *probeRecord {
 	return g.records[address]
 }
 
-func (g *grantCollector) discardGrants() {
+// admitHost spends the grants.
+func (s *Set) admitHost() {
+	g := &s.grants
 	for _, record := range g.records {
 		*record = probeRecord{cookie: record.cookie}
 	}
+	g.admittedUntil, g.waitDuration = s.env.Now()+protocol.DialGrantPeriod, 0
+	g.progress.Publish(struct{}{})
 }
 
 func (s *Set) isAdmitted() bool { return s.env.Now() < s.grants.admittedUntil }
@@ -68,7 +81,7 @@ func (s *Set) isAdmitted() bool { return s.env.Now() < s.grants.admittedUntil }
 // isRefused reports whether f+1 replicas have recently refused a grant. Otherwise datagrams may reach only liars.
 func (s *Set) isRefused(ignoresOutage bool) bool {
 	return !s.isAdmitted() && s.hasCorrectMatch(func(record *probeRecord) bool {
-		return s.env.Now() < record.refusedUntil && (!ignoresOutage || record.decision != protocol.DialUnavailable)
+		return record.isRefusing(s.env.Now()) && (!ignoresOutage || record.decision != protocol.DialUnavailable)
 	})
 }
 
@@ -99,6 +112,9 @@ func (s *Set) awaitAdmission(scope *sched.Scope, onRoundFailed, done func()) {
 	if g.nextProbeAt == 0 || now > g.nextProbeAt+maxProbeDelay {
 		g.failureCount, g.firstIndex = 0, int(s.env.Random.Uint32()>>1)
 	}
+	if now > g.nextProbeAt+minForcedDelay {
+		g.waitDuration = 0
+	}
 	g.isRunning = true
 	s.env.Lifetime.After(max(g.nextProbeAt-now, 0), s.runProbeRound)
 }
@@ -109,12 +125,17 @@ func (s *Set) runProbeRound() {
 	if g.isRunning = g.waiterCount > 0; !g.isRunning {
 		return
 	}
+	startedAt := s.env.Now()
+	if g.waitDuration >= minForcedDelay+s.spreadDelay(forcedDelayPerRelay) {
+		s.admitHost()
+	}
 	finishRound := func() {
 		if g.failureCount++; s.isAdmitted() {
 			g.failureCount = 0
 		}
 		delay := backoff.Compute(s.env.Random, minProbeDelay, maxProbeDelay, max(g.failureCount, 1))
 		g.nextProbeAt = s.env.Now() + delay
+		g.waitDuration += g.nextProbeAt - startedAt
 		s.env.Lifetime.After(delay, s.runProbeRound)
 		g.progress.Publish(struct{}{})
 	}
@@ -126,18 +147,19 @@ func (s *Set) runProbeRound() {
 			break
 		}
 	}
-	s.requestGrants(s.env.Lifetime, first, grantPollTimeout, func(refusalCount int) {
-		if refusalCount > 0 {
+	s.requestGrants(s.env.Lifetime, first, grantPollTimeout, func() {
+		// After a grant, or a silence that no refusals explain, the others may grant too.
+		if len(first) == 0 || g.getRecord(first[0]).isRefusing(s.env.Now()) || !g.getRecord(first[0]).isGranted() && s.isRefused(false) {
 			finishRound()
 		} else {
-			s.requestGrants(s.env.Lifetime, addresses, grantPollTimeout, func(int) { finishRound() })
+			s.requestGrants(s.env.Lifetime, addresses, grantPollTimeout, finishRound)
 		}
 	})
 }
 
 // RequestAdmission reports whether f+1 replicas refuse the host a direct call. It does not call done after the host's end.
 func (s *Set) RequestAdmission(done func(isRefused bool)) {
-	s.requestGrants(s.env.Lifetime, s.listProbeAddresses(), grantPollTimeout, func(int) { done(s.isRefused(false)) })
+	s.requestGrants(s.env.Lifetime, s.listProbeAddresses(), grantPollTimeout, func() { done(s.isRefused(false)) })
 }
 
 // listProbeAddresses returns one address for each member, or the configured ones without an epoch chain.
@@ -154,34 +176,39 @@ func (s *Set) listProbeAddresses() (addresses []string) {
 
 // requestGrants probes those of addresses whose grant is missing. It calls done at the admission, after all answers or after timeout,
 // unless parent is cancelled.
-func (s *Set) requestGrants(parent *sched.Scope, addresses []string, timeout time.Duration, done func(refusalCount int)) {
+func (s *Set) requestGrants(parent *sched.Scope, addresses []string, timeout time.Duration, done func()) {
 	g := &s.grants
 	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return s.isAdmitted() || g.getRecord(address).isGranted() })
 	if len(addresses) == 0 {
 		timeout = 0
 	}
-	scope, answerCount, refusalCount := parent.WithTimeout(timeout), 0, 0
+	scope, answerCount := parent.WithTimeout(timeout), 0
 	scope.OnCancel(func() {
 		if parent.Err() == nil {
-			done(refusalCount)
+			done()
 		}
 	})
 	for _, address := range addresses {
-		s.sendDialProbe(scope, address, protocol.DialForCalls, func(decision protocol.DialDecision) {
-			record := g.getRecord(address)
-			if record.decision, record.refusedUntil = decision, 0; !record.isGranted() {
-				record.refusedUntil = s.env.Now() + refusalLifetime
-				refusalCount++
-			}
-			if s.hasCorrectMatch((*probeRecord).isGranted) {
-				g.discardGrants()
-				g.admittedUntil = s.env.Now() + protocol.DialGrantPeriod
-				g.progress.Publish(struct{}{})
-			}
+		probeScope := s.env.Lifetime.WithTimeout(answerTimeout)
+		s.sendDialProbe(probeScope, address, protocol.DialForCalls, func(decision protocol.DialDecision) {
+			probeScope.Close()
+			s.recordDecision(g.getRecord(address), decision)
 			if answerCount++; s.isAdmitted() || answerCount == len(addresses) {
 				scope.Close()
 			}
 		})
+	}
+}
+
+// recordDecision keeps a grant despite the refusal of a concurrent probe.
+func (s *Set) recordDecision(record *probeRecord, decision protocol.DialDecision) {
+	if s.isAdmitted() || record.isGranted() {
+		return
+	}
+	if record.decision, record.refusedUntil = decision, 0; !record.isGranted() {
+		record.refusedUntil = s.env.Now() + refusalLifetime
+	} else if s.hasCorrectMatch((*probeRecord).isGranted) {
+		s.admitHost()
 	}
 }
 

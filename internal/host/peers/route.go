@@ -55,7 +55,7 @@ type relayHealth struct {
 	records []*relayRecord
 	// unservedSince is nil before the first timeout of a request. See unserved.go.
 	unservedSince map[requestSubject]*time.Duration
-	// fallbackPosition places the host's delay within its range. A draw for each call would favour the shortest.
+	// fallbackPosition places the host's delays within their ranges. A draw for each call would favour the shortest.
 	fallbackPosition float64
 }
 
@@ -145,16 +145,25 @@ func (c *call) limitFallbackDelay(delay time.Duration) time.Duration {
 	return delay - elapsed
 }
 
+// scaleDelay returns delayPerRelay for each counted relay.
+func (s *Set) scaleDelay(delayPerRelay time.Duration) time.Duration {
+	return delayPerRelay * time.Duration(min(s.relays.knownCount, maxCountedRelays))
+}
+
+// spreadDelay returns the host's part of scaleDelay.
+func (s *Set) spreadDelay(delayPerRelay time.Duration) time.Duration {
+	if s.relays.fallbackPosition == 0 {
+		s.relays.fallbackPosition = s.env.Random.Float64()
+	}
+	return time.Duration(s.relays.fallbackPosition * float64(s.scaleDelay(delayPerRelay)))
+}
+
 // handleStall schedules the fallback to the replicas.
 func (c *call) handleStall() {
 	s, r := c.set, c.relayed
 	r.record.markStalled(c.startedAt)
 	s.awaitAdmission(c.scope, c.fallBackIfOverdue, c.fallBackToReplicas)
-	if s.relays.fallbackPosition == 0 {
-		s.relays.fallbackPosition = s.env.Random.Float64()
-	}
-	minDelay := fallbackDelayPerRelay * time.Duration(min(s.relays.knownCount, maxCountedRelays))
-	overdueAt := min(r.waitStart, r.record.stalledSince) + time.Duration((1+s.relays.fallbackPosition)*float64(minDelay))
+	overdueAt := min(r.waitStart, r.record.stalledSince) + s.scaleDelay(fallbackDelayPerRelay) + s.spreadDelay(fallbackDelayPerRelay)
 	delay := overdueAt - s.env.Now()
 	if c.scope.IsDeadlineFinal() {
 		delay = c.limitFallbackDelay(overdueAt - c.startedAt)
@@ -172,7 +181,7 @@ func (c *call) fallBackIfOverdue() {
 	if !c.relayed.isOverdue || c.policy != nil || s.isRefused(ignoresOutage) {
 		return
 	}
-	s.requestGrants(c.scope, s.listProbeAddresses(), min(grantPollTimeout, (s.env.Now()-c.startedAt)/8), func(int) {
+	s.requestGrants(c.scope, s.listProbeAddresses(), min(grantPollTimeout, (s.env.Now()-c.startedAt)/8), func() {
 		if !s.isRefused(ignoresOutage) {
 			c.fallBackToReplicas()
 		}
@@ -188,13 +197,13 @@ func (c *call) needsDialProbe() bool {
 // sendUnlessRefused dials the replica of attempt if that grants it or stays silent.
 func (c *call) sendUnlessRefused(attempt *calling.Attempt[*Peer]) (cancel func()) {
 	s, scope, address := c.set, c.scope.NewChild(), attempt.Replica.address
-	isRefused := func() bool { return s.env.Now() < s.grants.getRecord(address).refusedUntil && !s.isAdmitted() }
+	isRefused := func() bool { return s.grants.getRecord(address).isRefusing(s.env.Now()) && !s.isAdmitted() }
 	var addresses []string
 	if !isRefused() {
 		addresses = []string{address}
 	}
 	cancelExchange := func() {}
-	s.requestGrants(scope, addresses, dialProbeTimeout, func(int) {
+	s.requestGrants(scope, addresses, dialProbeTimeout, func() {
 		if isRefused() {
 			attempt.Finish(0, errNoGrant)
 		} else {

@@ -30,6 +30,7 @@ func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
 	}{
 		"correct replicas":             {timeout: 5500 * time.Millisecond},
 		"two replicas lie":             {declinerCount: 2, timeout: 10 * time.Second},
+		"all grants are taken":         {declinerCount: 7, timeout: 11 * time.Minute},
 		"without datagrams":            {unreachableCount: 7, timeout: 130 * time.Second},
 		"datagrams reach two replicas": {unreachableCount: 5, timeout: 130 * time.Second},
 		"datagrams reach only liars":   {declinerCount: 2, unreachableCount: 5, timeout: 130 * time.Second},
@@ -195,7 +196,7 @@ func measureWithheldRenewal(t *testing.T, cluster *Cluster, workload *Workload) 
 	identity, start := agent.identities["b1"], cluster.Now()
 	held := identity.GetCredential()
 	identity.Renew()
-	require(t, cluster.RunUntil(10*time.Minute, "the certificate is renewed", func() bool { return identity.GetCredential() != held }))
+	require(t, cluster.RunUntil(12*time.Minute, "the certificate is renewed", func() bool { return identity.GetCredential() != held }))
 	return cluster.Now() - start
 }
 
