@@ -102,9 +102,9 @@ func (r *report) writeSlowShards(w io.Writer) {
 	shards := slices.SortedFunc(slices.Values(r.shards), func(a, b shardSummary) int { return cmp.Compare(b.p99, a.p99) })
 	for rank, s := range shards {
 		if m, p := r.usage.findProcess(s.name); m != nil && (rank < slowShardCount || rank == len(shards)-1) {
-			fmt.Fprintf(w, "  rank %d by p99, %s: p99 %d, lag %d, last event %.1f s, outcomes %.1f to %.1f s, %d hedges, %.2f cores; %s %.0f%% busy, %.0f%% stolen\n", len(shards)-rank, s.name,
+			fmt.Fprintf(w, "  rank %d by p99, %s: p99 %d, lag %d, last event %.1f s, outcomes %.1f to %.1f s, %d hedges, %.2f cores; %s %.0f%% busy, %.0f%% stolen (%.0f%% in the worst second)\n", len(shards)-rank, s.name,
 				s.p99.Milliseconds(), s.lag.Milliseconds(), s.dispatchedAt.Seconds(), s.firstEnd.Seconds(), s.end.Seconds(), s.hedgeCount, p.Time.Seconds()/m.Elapsed.Seconds(),
-				m.Name, 100*m.getShare(m.Counters.BusyTime), 100*m.getShare(m.Counters.StolenTime))
+				m.Name, 100*m.getShare(m.Counters.BusyTime), 100*m.getShare(m.Counters.StolenTime), 100*m.MaxStolenShare)
 		}
 	}
 }

@@ -28,7 +28,6 @@ func findInterface(address netip.Addr) string {
 	return ""
 }
 
-// readMachineCounters counts the time of processes with a lowered priority as idle.
 func readMachineCounters(interfaceName string) (counters machineCounters) {
 	var label string
 	var user, nice, system, idle, waiting, interrupts, softInterrupts, stolen int64
@@ -40,7 +39,7 @@ func readMachineCounters(interfaceName string) (counters machineCounters) {
 		return count
 	}
 	return machineCounters{
-		time.Duration(user+system+interrupts+softInterrupts) * clockTick, time.Duration(stolen) * clockTick, time.Duration(waiting) * clockTick, readDiskBusyTime(),
+		time.Duration(user+nice+system+interrupts+softInterrupts) * clockTick, time.Duration(stolen) * clockTick, time.Duration(waiting) * clockTick, readDiskBusyTime(),
 		readCounter("rx_bytes"), readCounter("tx_bytes"), readCounter("rx_packets") + readCounter("tx_packets"),
 	}
 }

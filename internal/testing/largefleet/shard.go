@@ -309,7 +309,11 @@ func (s *shard) listHostEnds() (ends []time.Duration) {
 }
 
 func (s *shard) getProgress() *shardProgress {
-	return &shardProgress{IsFinished: !s.isRunning, Elapsed: s.getElapsed(), EventCount: len(s.events), PendingCount: s.pendingCount, LookupCount: s.resolvers.waitingCount}
+	progress := &shardProgress{IsFinished: !s.isRunning, Elapsed: s.getElapsed(), EventCount: len(s.events), PendingCount: s.pendingCount, LookupCount: s.resolvers.waitingCount}
+	for _, h := range s.revocations.hosts {
+		progress.UnseenCount += len(h.unseenRevocations)
+	}
+	return progress
 }
 
 func (s *shard) countHedges() (count int64) {

@@ -22,6 +22,8 @@ type shardProgress struct {
 	Elapsed    time.Duration
 	// EventCount events are not started yet. PendingCount operations and LookupCount lookups have no result.
 	EventCount, PendingCount, LookupCount int
+	// UnseenCount sums the revocations that each host's CRL does not list yet.
+	UnseenCount int
 }
 
 // selectSamples returns the latest sample of each machine that is at most half a sampleInterval after elapsed.
@@ -69,7 +71,7 @@ func describeUnfinishedShards(progress map[string]shardProgress, shardCount int,
 	var parts []string
 	for _, name := range names[:min(len(names), maxNamedShardCount)] {
 		p := progress[name]
-		parts = append(parts, fmt.Sprintf("%s at %.0f s (%d events, %d operations, %d lookups)", name, p.Elapsed.Seconds(), p.EventCount, p.PendingCount, p.LookupCount))
+		parts = append(parts, fmt.Sprintf("%s at %.0f s (%d events, %d operations, %d lookups, %d unlisted)", name, p.Elapsed.Seconds(), p.EventCount, p.PendingCount, p.LookupCount, p.UnseenCount))
 	}
 	return fmt.Sprintf("; %d shards have not reported: %s", len(names), strings.Join(parts, ", "))
 }

@@ -32,6 +32,8 @@ type machineUsage struct {
 	Processes []processUsage
 	CoreCount int
 	Counters  machineCounters
+	// MaxStolenShare is the highest between two samples.
+	MaxStolenShare float64
 }
 
 // machineCounters count for a whole machine. The traffic is that of the interface which has its address.
@@ -127,6 +129,7 @@ func (m *machine) measureUsage(ctx context.Context, current *phase, start time.T
 			go timers[i].run(ctx, m.layout.getStatusURL(r)+"/metrics")
 		}
 	}
+	previous := new(machineUsage)
 	takeSample := func(isLast bool) *machineUsage {
 		for i, r := range roles {
 			pid, p := m.getProcess(r).PID(), &processes[i]
@@ -139,7 +142,12 @@ func (m *machine) measureUsage(ctx context.Context, current *phase, start time.T
 				p.SocketCount = max(p.SocketCount, countSockets(pid))
 			}
 		}
-		return &machineUsage{m.MachineName, time.Since(start), slices.Clone(processes), runtime.NumCPU(), readMachineCounters(interfaceName).subtract(first)}
+		sample := &machineUsage{m.MachineName, time.Since(start), slices.Clone(processes), runtime.NumCPU(), readMachineCounters(interfaceName).subtract(first), previous.MaxStolenShare}
+		if interval := sample.Elapsed - previous.Elapsed; interval > sampleInterval/2 {
+			sample.MaxStolenShare = max(sample.MaxStolenShare, float64(sample.Counters.StolenTime-previous.Counters.StolenTime)/float64(interval)/float64(sample.CoreCount))
+		}
+		previous = sample
+		return sample
 	}
 	takeSample(false)
 	stopProfiles := m.startProfiles(current)
