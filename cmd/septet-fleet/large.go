@@ -35,6 +35,7 @@ and these are those of 1,000,000:
   overload      five times the rate of the first issuance for 20 s, from callers that give up after 5 s
 
 The prefix faulty- adds --fault and --relay-fault to one of the first four, after 3 s or at the start of a burst.
+A suffix multiplies the rates of a phase, as in churn@4.
 With --layout, run the same command on every machine, each with its own --machine. A line of the layout has a
 machine's name or address and then its roles: coordinator, r1 to r7, relay1 and so on, shard0 and so on.
 It needs Linux. The exit status is 1 if a request failed or an answer was wrong.`,
@@ -82,7 +83,6 @@ It needs Linux. The exit status is 1 if a request failed or an answer was wrong.
 	flags.IntVar(&options.CRLHostCount, "crl-hosts", 96, "number of those that follow the CRL")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of processes for the hosts, a multiple of 3 (default: by the size)")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of each phase that has one (default: its own)")
-	flags.Float64Var(&options.LoadFactor, "load-factor", 1, "`factor` by which the rates of each phase are multiplied")
 	flags.IntVar(&options.Window, "window", 0, "most requests that are pending in a burst or a cold restart (default: all at once)")
 	flags.DurationVar(&options.TimelineInterval, "timeline", 0, "also print the growth of the log, the cores of replicas, relays and hosts, and the p99 for each `interval`")
 	flags.Lookup("timeline").NoOptDefVal = "8s"

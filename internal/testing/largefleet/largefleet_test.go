@@ -52,6 +52,16 @@ func TestChurnHasItsRatesAndHalfOfItsInstancesAreShortLived(t *testing.T) {
 	}
 }
 
+func TestFactorMultipliesTheRatesOfOnePhase(t *testing.T) {
+	phases, err := (&Options{Size: testSize, Phases: []string{"faulty-churn@4", "churn"}}).listPhases()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if scaled, plain := phases[len(phases)-2], phases[len(phases)-1]; !scaled.HasFaults || scaled.ChurnRate != 4*plain.ChurnRate || scaled.RenewalRate != 4*plain.RenewalRate {
+		t.Errorf("phase is %+v, expected faults and four times the rates of %+v", scaled, plain)
+	}
+}
+
 func TestNoEventConcernsALostHost(t *testing.T) {
 	p, loss := newPlan(testSize), definePhases(testSize.InstanceCount)["region-loss"]
 	balance := 0
@@ -192,7 +202,7 @@ func TestOptionsRefuseBadInput(t *testing.T) {
 		"--instances is 500":     {Size: Size{HostCount: 1000, InstanceCount: 500}},
 		"--shards is 4":          {Size: Size{HostCount: 10, InstanceCount: 100, ShardCount: 4}},
 		`phase is "faulty-o`:     {Size: testSize, Phases: []string{"faulty-overload"}},
-		"--load-factor is -1":    {Size: testSize, LoadFactor: -1},
+		`of phase churn is "0"`:  {Size: testSize, Phases: []string{"churn@0"}},
 		"follows region-loss":    {Size: testSize, Phases: []string{"region-loss", "churn"}},
 		"with --dedicated-rel":   {Size: testSize, HasDedicatedRelay: true},
 		"cold-restart first":     {Size: testSize, IsResumed: true, Phases: []string{"churn"}},

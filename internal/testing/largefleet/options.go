@@ -17,6 +17,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -45,6 +46,7 @@ const (
 	// A caller in an overload gives up after overloadTimeout, and any other after requestTimeout.
 	overloadTimeout, requestTimeout = 5 * time.Second, 4 * time.Minute
 	overloadFactor                  = 5
+	factorSeparator                 = "@"
 	faultyPrefix                    = "faulty-"
 )
 
@@ -70,12 +72,10 @@ type Options struct {
 	IsResumed bool
 	// RelayThreadCount is the GOMAXPROCS of a relay.
 	RelayThreadCount int
-	// Phases holds names of ListPhases. The enrolment and the first issuance precede them.
+	// Phases holds names of ListPhases, each with an optional factorSeparator and factor of its rates. The enrolment and the first issuance precede them.
 	Phases []string
 	// Duration, unless 0, replaces that of each phase that has one.
 	Duration time.Duration
-	// LoadFactor, unless 0, multiplies the rates of each phase.
-	LoadFactor float64
 	// Window, unless 0, bounds the pending requests of a burst or a cold restart. They are timed from its start anyway.
 	Window int
 	// HasDedicatedRelay gives the first relay to the hosts with a resolver, and to no other.
@@ -191,20 +191,30 @@ func (o *Options) listPhases() ([]phase, error) {
 		}
 		phases = nil
 	}
-	for i, name := range o.Phases {
+	for _, fullName := range o.Phases {
+		name, factorText, hasFactor := strings.Cut(fullName, factorSeparator)
+		factor, err := strconv.Atoi(factorText)
+		if !hasFactor {
+			factor = 1
+		} else if err != nil || factor < 1 || factor > maxLoadFactor {
+			return nil, fmt.Errorf("factor of phase %s is %q, expected 1 to %d", name, factorText, maxLoadFactor)
+		}
 		if !slices.Contains(ListPhases(), name) {
 			return nil, fmt.Errorf("phase is %q, expected one of %s", name, strings.Join(ListPhases(), ", "))
 		}
-		if i > 0 && (o.Phases[i-1] == "region-loss" || o.Phases[i-1] == "power-loss") {
-			return nil, fmt.Errorf("phase %s follows %s, which must be the last", name, o.Phases[i-1])
+		if count := len(phases); count > 0 && (phases[count-1].Kind == regionLossPhase || phases[count-1].Kind == powerLossPhase) {
+			return nil, fmt.Errorf("phase %s follows %s, which must be the last", name, phases[count-1].Name)
 		}
 		baseName, hasFaults := strings.CutPrefix(name, faultyPrefix)
 		next := definePhases(o.InstanceCount)[baseName]
-		if next.Name, next.HasFaults = name, hasFaults; next.Duration > 0 && next.Kind != powerLossPhase {
+		if next.Name, next.HasFaults = fullName, hasFaults; next.Duration > 0 && next.Kind != powerLossPhase {
 			next.Duration = cmp.Or(o.Duration, next.Duration)
 		}
 		for _, rate := range []*float64{&next.ChurnRate, &next.RenewalRate, &next.RevocationRate, &next.ReplacementRate} {
-			*rate *= cmp.Or(o.LoadFactor, 1)
+			*rate *= float64(factor)
+		}
+		if factor > 1 {
+			next.Targets = [2]target{}
 		}
 		if next.Duration == 0 {
 			next.Window = o.Window
@@ -251,8 +261,6 @@ func (o *Options) complete(ctx context.Context) (err error) {
 		return fmt.Errorf("--shards is %d, expected a positive multiple of %d", o.ShardCount, siteCount)
 	case min(o.ResolverCount, o.CRLHostCount, o.Window) < 0 || o.Duration < 0:
 		return fmt.Errorf("--resolvers is %d, --crl-hosts %d, --duration %v and --window %d, expected no negative value", o.ResolverCount, o.CRLHostCount, o.Duration, o.Window)
-	case !(o.LoadFactor >= 0 && o.LoadFactor <= maxLoadFactor):
-		return fmt.Errorf("--load-factor is %v, expected 0 to %d", o.LoadFactor, maxLoadFactor)
 	case o.AgentCount < 0 || o.AgentCount > maxAgentCount:
 		return fmt.Errorf("--agents is %d, expected 0 to %d", o.AgentCount, maxAgentCount)
 	case o.TimelineInterval != 0 && o.TimelineInterval < sampleInterval:
@@ -275,6 +283,6 @@ func (o *Options) complete(ctx context.Context) (err error) {
 
 // describeRun returns the options that all machines must share.
 func (o *Options) describeRun() string {
-	return fmt.Sprintf("%+v, phases %v, resume %v, duration %v, load factor %v, window %d, round trip %v, faults %v of %v and %v of %d of %d relays",
-		o.Size, o.Phases, o.IsResumed, o.Duration, o.LoadFactor, o.Window, o.RoundTrip, o.Faults, o.FaultyReplicas, o.RelayFaults, o.FaultyRelayCount, o.RelayCount)
+	return fmt.Sprintf("%+v, phases %v, resume %v, duration %v, window %d, round trip %v, faults %v of %v and %v of %d of %d relays",
+		o.Size, o.Phases, o.IsResumed, o.Duration, o.Window, o.RoundTrip, o.Faults, o.FaultyReplicas, o.RelayFaults, o.FaultyRelayCount, o.RelayCount)
 }
