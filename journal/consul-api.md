@@ -33,6 +33,7 @@ An ID is unique only on its node and can have 150 characters, so the instance is
 
 Clients send every field that they know, mostly empty. Refusing unknown fields would refuse them all, and ignoring them would drop a script check or a sidecar silently. Empty ones are removed, and the rest is decoded strictly.
 That still ignored known fields without an effect, such as `Method` on a TTL check, and the first of two spellings. Each field is now decoded by itself, and a struct tag gives its types of check.
-`Timeout` stays allowed with a TTL, since Nomad sends it for a script. Go's `ServeMux` redirected the ID `a//b` to `a/b`, which is another service, so the ID is escaped before the routing.
+Consul accepts `Timeout` with a TTL and ignores it. Here it is refused, except under Nomad's prefix for check IDs: Nomad sends it for a script, and applies it itself.
+Go's `ServeMux` redirected the ID `a//b` to `a/b`, which is another service, so the ID is escaped before the routing.
 
 No certificate means no renewal to extend the lease, so the registry repeats each endpoint three times per lifetime. It takes that from the CRL, which it has verified and which is logged again at each change of the parameter.

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/lomafreight/septet/internal/base/textfile"
 )
 
 // decodeFields refuses a field that target lacks, unless its value is empty: clients send all the fields that they know.
@@ -73,7 +75,7 @@ func isEmpty(value json.RawMessage) bool {
 func decodeBody(request *http.Request, target any) error {
 	body, err := io.ReadAll(request.Body)
 	if err == nil && len(body) > 0 {
-		err = decodeFields(body, target)
+		err = decodeFields(textfile.ApplyByteOrderMark(body), target)
 	}
 	return markBadRequest(err)
 }

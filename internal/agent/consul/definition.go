@@ -31,6 +31,8 @@ const (
 
 const (
 	maxIDLength = 512
+	// nomadCheckPrefix starts the ID of each check that Nomad registers.
+	nomadCheckPrefix = "_nomad-check-"
 	// Consul has the same bounds and defaults.
 	minInterval    = time.Second
 	defaultTimeout = 10 * time.Second
@@ -78,7 +80,7 @@ type checkDefinition struct {
 	Status checkStatus
 
 	TCP, HTTP string
-	// Nomad sends Timeout with the TTL check of a script too, and applies it to the script.
+	// Timeout has no effect on a TTL check, except on that of a Nomad script, to which Nomad applies it.
 	TTL, Interval, Timeout, DeregisterCriticalServiceAfter duration
 
 	SuccessBeforePassing, FailuresBeforeWarning, FailuresBeforeCritical uint `types:"tcp http"`
@@ -182,6 +184,8 @@ func (d *checkDefinition) normalize() (err error) {
 		err = errors.New("a duration is negative")
 	case (d.Interval == 0) == (d.TTL == 0):
 		err = errors.New("expected the field Interval with TCP and HTTP, and not with TTL")
+	case d.TTL != 0 && d.Timeout != 0 && !strings.HasPrefix(d.ID, nomadCheckPrefix):
+		err = errors.New(`the field "Timeout" is not supported by Septet in a check of type ttl`)
 	case d.FailuresBeforeWarning > d.FailuresBeforeCritical:
 		err = fmt.Errorf("field FailuresBeforeWarning is %d, expected at most FailuresBeforeCritical, %d", d.FailuresBeforeWarning, d.FailuresBeforeCritical)
 	case d.Method != "" && !httpguts.ValidHeaderFieldName(d.Method): // Both are tokens of RFC 9110.

@@ -3,14 +3,20 @@ package consul
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 func parseService(body string) (*serviceDefinition, []*checkDefinition, error) {
 	definition := new(serviceDefinition)
-	if err := decodeFields([]byte(body), definition); err != nil {
+	if err := decodeBody(httptest.NewRequest(http.MethodPut, "/", strings.NewReader(body)), definition); err != nil {
 		return nil, nil, err
 	}
 	checks, err := definition.normalize()
@@ -42,6 +48,7 @@ var invalidFields = map[string]string{
 	"\"ID\": \"\xff\"":                                              "not UTF-8",
 	`"Check": {"TTL": "1s", "TTL": "2s"}`:                           `"TTL" is given twice`,
 	`"Check": {"TTL": "1 s"}`:                                       `field "TTL"`,
+	`"Check": {"TTL": "1s", "Timeout": "1s"}`:                       `"Timeout" is not supported`,
 	`"Check": {"TTL": "1s", "Method": "POST"}`:                      `"Method" is not supported`,
 	`"Check": {"TTL": "1s", "FailuresBeforeCritical": 2}`:           `"FailuresBeforeCritical" is not supported`,
 	`"Check": {"TTL": "1s", "ServiceID": "other"}`:                  `field ServiceID is "other"`,
@@ -68,6 +75,15 @@ func TestEmptyFieldsAndDefaults(t *testing.T) {
 	}
 	if actual := fmt.Sprint(service.ID, " ", service.Name, " ", checks[0].ID, " ", checks[1].ID, " ", checks[1].Status); actual != "Web web service:Web:1 service:Web:2 critical" {
 		t.Errorf("the IDs, the name and the status are %q", actual)
+	}
+}
+
+func TestByteOrderMarkAndTimeoutOfANomadScriptAreAccepted(t *testing.T) {
+	const body = `{"Name": "web", "Port": 80, "Tags": ["größe"], "Check": {"CheckID": "_nomad-check-1", "TTL": "1s", "Timeout": "1s"}}`
+	for _, encoded := range []string{body, "\ufeff" + body, testutil.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(body))} {
+		if service, _, err := parseService(encoded); err != nil || service.Tags[0] != "größe" {
+			t.Errorf("%q gives service %v and error %v", encoded, service, err)
+		}
 	}
 }
 

@@ -13,3 +13,9 @@ func Decode(data []byte) string {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
 }
+
+// ApplyByteOrderMark returns data without its byte order mark, and as UTF-8 if that selects UTF-16. It changes nothing else.
+func ApplyByteOrderMark(data []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text
+}
