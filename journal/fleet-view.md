@@ -42,7 +42,10 @@ These are single runs of `GOMAXPROCS=4 go test ./internal/state -run - -bench Fl
 
 A short certificate counted as overdue late, for three reasons. Its end in log age omits the backdating, which is up to a fifth of it. The age of an idle log does not advance. And its lifetime was estimated from the
 lease, which a later `Register` extends. The scan now compares `NotAfter` with the clock, and each replica keeps the age of the log by its size, once a second. A field in the record would
-also cover the certificates from before a replica's start, at the price of a state rule for a report.
+be exact, at the price of a state rule for a report.
+
+Entries from before the replica's start had no sample, so such a certificate still counted late after a `Register`. Reading each doubtful certificate from the log is unbounded. A scan now bisects the gaps between
+samples from the log's seals, until an entry is dated within 2 s plus 1/32 of its distance from the present, in at most about 512 reads. A replica that has not yet fetched those entries still counts late.
 
 A certificate is overdue only if a live process holds its instance. Otherwise every certificate from `septet cert issue`, and every
 dead host's, would raise the alert.
@@ -62,7 +65,7 @@ A relay's load is counted at the replicas, from its heartbeat rows and requests.
 | Part | Meaning | Limit |
 |---|---|---|
 | Hosts | `up` has a process that sends heartbeats, `down` is [marked down](../docs/names.md#dead-hosts), `idle` has no such process | the 100 largest datacenters, and `_other` |
-| Overdue | the certificate of a running process has less than a quarter of its lifetime left | all are counted; the 100 that expire first are listed. One from before the replica's start counts later if its endpoint has changed since |
+| Overdue | the certificate of a running process has less than a quarter of its lifetime left | all are counted; the 100 that expire first are listed. |
 | Refusals | the latest for each instance and request type, of validly signed requests by known keys, for 30 minutes | each replica keeps 16 for each of 4,096 hosts, and lists 200; a restart clears them |
 | Relays | the processes whose heartbeats each forwards, and its requests | 2,000 |
 

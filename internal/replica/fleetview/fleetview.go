@@ -69,8 +69,10 @@ type signerRefusals struct {
 
 type relayLoad struct{ rowCount, requestCount int }
 
-// A Recorder is ready in its zero value.
+// A Recorder needs only its Log set.
 type Recorder struct {
+	Log Log
+
 	mutex sync.Mutex
 	// signers holds *signerRefusals, the latest first.
 	signers  list.List
@@ -176,6 +178,7 @@ func (r *Recorder) GetSummary(now time.Time, view *state.View) *state.FleetSumma
 	defer r.scanMutex.Unlock()
 	elapsed := now.Sub(r.scannedAt).Abs()
 	if r.summary == nil || (r.summary.LogSize < view.LogSize() || elapsed >= ageResolution) && elapsed >= time.Duration(r.summary.RecordCount)*scanPausePerRecord {
+		r.fillAgeGaps(view.Seal().Age - view.Parameters().CertificateLifetime)
 		r.mutex.Lock()
 		ages := slices.Clone(r.ages)
 		r.mutex.Unlock()

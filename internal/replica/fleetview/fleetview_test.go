@@ -101,3 +101,47 @@ func TestAgeHistoryIsBoundedAndNeverBelowTheAgeOfAnEntry(t *testing.T) {
 		t.Errorf("after a recovery to size 5 the samples are %v", history)
 	}
 }
+
+// A fakeLog has a seal at the end of every batchLength entries, of which the first idleBatchCount are a minute apart and the others 100 ms.
+type fakeLog struct{ firstIndex, batchLength, readCount int64 }
+
+const idleBatchCount = 100
+
+func (l *fakeLog) getAge(index int64) time.Duration {
+	batch := index / l.batchLength
+	return time.Duration(min(batch, idleBatchCount))*time.Minute + time.Duration(max(batch-idleBatchCount, 0))*100*time.Millisecond
+}
+
+func (l *fakeLog) ReadEntries(start, end int64, _ int) ([][]byte, error) {
+	if l.readCount++; start < l.firstIndex {
+		return nil, fmt.Errorf("entry %d is missing", start)
+	}
+	entries := make([][]byte, end-start)
+	for index := start; index < end; index++ {
+		if (index+1)%l.batchLength == 0 {
+			entries[index-start] = schema.MarshalEntry(&schema.Seal{StateVersion: 4, Age: l.getAge(index)})
+		}
+	}
+	return entries, nil
+}
+
+func TestEntriesFromBeforeTheStartAreDatedFromTheLog(t *testing.T) {
+	t.Parallel()
+	for _, log := range []*fakeLog{{batchLength: 2}, {batchLength: 4000}, {batchLength: 10, firstIndex: 777}} {
+		size, recorder := 6000*log.batchLength, &Recorder{Log: log}
+		presentAge := log.getAge(size - 1)
+		recorder.ages = recorder.ages.addSample(ageSample{size, presentAge})
+		for range 20 {
+			log.readCount = 0
+			if recorder.fillAgeGaps(presentAge - time.Hour); log.readCount > 2*maxLogReads {
+				t.Fatalf("a scan has made %d reads, expected about %d at most", log.readCount, maxLogReads)
+			}
+		}
+		for index := log.firstIndex; index < size; index += log.batchLength/2 + 1 {
+			age := log.getAge(index)
+			if excess := recorder.ages.getMaxAge(index) - age; excess < 0 || presentAge-age < time.Hour-2*time.Minute && excess > 2*ageResolution+(presentAge-age)/agePrecision {
+				t.Fatalf("with %+v, the bound for entry %d of age %v exceeds that by %v", *log, index, age, excess)
+			}
+		}
+	}
+}

@@ -23,6 +23,7 @@ func (n *Node) wireComponents(stored *ledger.Stored, votes ordering.StoredVotes)
 		Name: n.config.Name, Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Ledger: n.ledger,
 		GetChain: n.Chain, StopOnError: n.stopAndMarkBranch, IsStopped: func() bool { return n.failed },
 	}
+	n.fleet.Log = n.ledger.Log
 	n.wireLifecycle(shared)
 	n.wireOrdering(shared, stored, votes)
 	n.wireCommit(shared, stored)
