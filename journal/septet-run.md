@@ -22,8 +22,7 @@ The parent first dropped the terminal's signals while its standard input was a t
 
 The first test sent `kill -INT` microseconds after a Ctrl-C, and failed in 3 of about 400 runs on overloaded cores: the two merged while pending, as standard signals may.
 
-A claim replaced the endpoint of `septet name register`, and removed it at the end. The agent now looks the instance up first, unless its ID is a generated one. A refusal waits for a head
-that is not older than the claim, so the endpoint of the previous run never causes one. That wait lasts until the next sync, so the agent skips it for the address of a claim that it has just ended. An absence is taken from a fresh lookup, so a registration of the last seconds can still be replaced.
-A condition in the `Issue` would close that window, at the price of a field in the log that only the first request of a claim may carry.
+A claim replaced the endpoint of `septet name register`, and removed it at the end. The agent now looks the instance up first, unless its ID is a generated one. That lookup has
+[every earlier commit](bugs/endpoints/claim-replaces-a-recent-endpoint.md), so the endpoint of the previous run never causes a refusal.
 
 A restart of the agent needs no stored state. The agent releases what it has not declared 6 s after it adopts its predecessor's registrations, and callers claim again twice a second.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,9 +18,9 @@ import (
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
+	"github.com/lomafreight/septet/internal/base/textfile"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/submit"
-	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -36,8 +37,6 @@ type callerKey struct{}
 type claimServer struct {
 	*agent
 	lifetime context.Context
-	// releasedClaims maps the name of each claim that has ended within names.MaxStaleness to its *config.Service.
-	releasedClaims sync.Map
 }
 
 // serveClaims is the component that gives instances to the processes that the [[claim]] rules allow.
@@ -127,7 +126,11 @@ func (s *claimServer) handleClaim(response http.ResponseWriter, request *http.Re
 
 // decodeClaimRequest reads all of body, after which the server notices the end of the connection.
 func decodeClaimRequest(body io.Reader) (request claimapi.Request, service config.Service, err error) {
-	decoder := json.NewDecoder(body)
+	encoded, err := io.ReadAll(body)
+	if err != nil {
+		return request, service, fmt.Errorf("read the request: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(textfile.ApplyByteOrderMark(encoded)))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {
 		return request, service, fmt.Errorf("decode the request: %w", err)
@@ -158,8 +161,6 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 			update := s.instances.newUpdate(claimSource)
 			update.Remove(name)
 			_ = update.Commit(s.lifetime) // A removal does not fail.
-			s.releasedClaims.Store(name, &service)
-			time.AfterFunc(names.MaxStaleness, func() { s.releasedClaims.CompareAndDelete(name, &service) })
 		}
 	}()
 	replacedErr := refuseClaim(http.StatusConflict, "instance %s is in the agent's configuration", name)
@@ -200,11 +201,7 @@ func (s *claimServer) checkForeignEndpoint(ctx context.Context, name schema.Inst
 	if claimapi.IsGeneratedID(name.Instance) {
 		return nil
 	}
-	var releasedAddress string
-	if released, isRecent := s.releasedClaims.Load(name); isRecent {
-		releasedAddress = released.(*config.Service).Address
-	}
-	address, err := s.client.FindForeignEndpoint(ctx, name, releasedAddress)
+	address, err := s.client.FindForeignEndpoint(ctx, name)
 	if address != "" {
 		return refuseClaim(http.StatusConflict, "instance %s already has the endpoint %s; choose another ID, or end its process or use `septet name deregister`", name, address)
 	}

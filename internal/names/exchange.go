@@ -78,7 +78,7 @@ func (r *Resolver) startExchange() {
 		t.mayBeDropped = r.config.MayBeDropped
 	} else if r.mayCreateNonce(base, now) && (now >= r.refreshAt || t.isForRelay) { // a timer may fire early, and a relay's every sync is a round
 		t.nonce, t.preimage = r.createNonce()
-		r.nonceCreatedAt = now
+		r.nonceCreatedAt, r.isRefreshRequested = now, false
 	}
 	t.added = r.listMisses(base, maxAddedNames)
 	if t.nonce != nil && base.getTTL(now) > 0 && base.refreshError == nil && !r.mustReduce {

@@ -92,6 +92,8 @@ type Resolver struct {
 	nextSyncAt time.Duration
 	// nonceCreatedAt is the start of the last sync with a nonce.
 	nonceCreatedAt time.Duration
+	// isRefreshRequested is set from requestRefresh until the next nonce.
+	isRefreshRequested bool
 	// sessionServer answered the last sync, so its session has the selection.
 	sessionServer any
 	// correctLatency is the least that a correct replica needed for the last sync. A hedge with less time is futile.

@@ -167,9 +167,11 @@ func testRunRefusalsAffectNoOtherInstance(t *testing.T, cluster *harness.Cluster
 		h.runScript("septet run --timeout 1m "+c.arguments+" -- touch started").Expect(c.exitCode, c.message)
 	}
 	const commandInstance = " report-manual --instance m "
-	h.runScript("septet name register --timeout 1m --address 10.1.0.9:80" + commandInstance).Expect(0)
+	// The agent has the absence of the instance in its cache when the command registers it.
+	h.runScript("septet run --timeout 1m" + commandInstance + "-- true").Expect(0)
 	for _, flags := range []string{"", "--address 10.1.0.10:80"} {
-		h.runScript("septet run --timeout 1m"+commandInstance+flags+" -- touch started").Expect(3, "already has the endpoint 10.1.0.9:80")
+		h.runScript("septet name deregister --timeout 1m"+commandInstance+"; sleep 1; septet name register --timeout 1m --address 10.1.0.9:80"+commandInstance+
+			"&& septet run --timeout 1m"+commandInstance+flags+" -- touch started").Expect(3, "already has the endpoint 10.1.0.9:80")
 	}
 	waitForAddresses(t, "report-manual.svc", "10.1.0.9")
 	h.runScript("septet name deregister --timeout 1m" + commandInstance + "&& for _ in 1 2 3; do septet run --timeout 1m --address 10.1.0.10:80" + commandInstance + "-- sleep 1; done").Expect(0)

@@ -12,35 +12,23 @@ import (
 // listingVersion is the first state version in which a process can tell its predecessor's endpoints from those of others.
 const listingVersion = 4
 
-// FindForeignEndpoint returns the address under which name is a member of its service, unless this process holds name. It returns
-// "" on the word of a fresh lookup, and an address only if the log had it at the call. It waits while there is no quorum.
-// ReleasedAddress, unless empty, is one that this process has released so recently that a fresh lookup may still show it.
-func (c *Client) FindForeignEndpoint(ctx context.Context, name schema.InstanceName, releasedAddress string) (string, error) {
-	var latest *schema.Head
-	for {
+// FindForeignEndpoint returns the address under which name is a member of its service, unless this process holds name. It sees
+// every change that has committed before the call, and waits while there is no quorum.
+func (c *Client) FindForeignEndpoint(ctx context.Context, name schema.InstanceName) (string, error) {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	// Without the listing, an endpoint may be that of this process's predecessor.
+	for needsListing := false; ; {
 		var isHeld, hasListing bool
 		if err := c.RunOnLoop(func() { isHeld, hasListing = c.core.Endpoints.Holds(name), c.core.Endpoints.HasListing() }); err != nil || isHeld {
 			return "", err
 		}
-		answer, err := c.awaitFirstAnswer(ctx, Query{Service: name.Service, Instance: name.Instance})
-		switch {
-		case err != nil:
-		case len(answer.Endpoints) == 0 || answer.Endpoints[0].Address == releasedAddress || answer.Head.Seal.StateVersion < listingVersion:
-			return "", nil
-		case latest == nil:
-			latest, err = c.GetHead(ctx)
-		case hasListing && answer.Head.Size >= latest.Size:
-			var withdrawn Answer
-			if withdrawn, err = c.Resolve(ctx, Query{Service: name.Service, All: true, Withdrawn: true}); err != nil {
-				break
+		if hasListing || !needsListing {
+			address, err := c.findLatestAddress(ctx, name)
+			if !errors.Is(err, ErrNotFresh) && (address == "" || hasListing) {
+				return address, c.addClosure(err)
 			}
-			if slices.ContainsFunc(withdrawn.Endpoints, func(endpoint schema.Endpoint) bool { return endpoint.InstanceName == name }) {
-				return "", nil
-			}
-			return answer.Endpoints[0].Address, nil
-		}
-		if err != nil && !errors.Is(err, ErrNotFresh) {
-			return "", err
+			needsListing = address != ""
 		}
 		select {
 		case <-ctx.Done():
@@ -50,17 +38,19 @@ func (c *Client) FindForeignEndpoint(ctx context.Context, name schema.InstanceNa
 	}
 }
 
-// awaitFirstAnswer uses a watch, which syncs for an uncached name. Resolve could derive its absence from the previous sync.
-func (c *Client) awaitFirstAnswer(ctx context.Context, query Query) (answer Answer, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	hasResult := false
-	watchErr := c.Watch(ctx, query, func(first Answer, firstErr error) {
-		answer, err, hasResult = first, firstErr, true
-		cancel()
-	})
-	if !hasResult {
-		return Answer{}, watchErr
+// findLatestAddress returns "" for an instance without an endpoint, or whose endpoint is withdrawn.
+func (c *Client) findLatestAddress(ctx context.Context, name schema.InstanceName) (string, error) {
+	resolver, err := c.StartResolver(ctx)
+	if err != nil {
+		return "", err
 	}
-	return answer, err
+	answer, err := resolver.ResolveLatest(ctx, ConvertQuery(Query{Service: name.Service, Instance: name.Instance}))
+	if err != nil || len(answer.Endpoints) == 0 || answer.Head.Seal.StateVersion < listingVersion {
+		return "", err
+	}
+	withdrawn, err := c.Resolve(ctx, Query{Service: name.Service, All: true, Withdrawn: true})
+	if err != nil || slices.ContainsFunc(withdrawn.Endpoints, func(endpoint schema.Endpoint) bool { return endpoint.InstanceName == name }) {
+		return "", err
+	}
+	return answer.Endpoints[0].Address, nil
 }
