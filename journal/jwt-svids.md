@@ -24,6 +24,20 @@ The host draws r and logs R = r^e. The members derive x from the entry, and sign
 Blinding and the proof are textbook constructions, written from memory. **Their combination with Shoup's scheme has this argument and no published proof.** It affects only JWT keys: a root signs no blinded message.
 The signers check the proof, not the state machine, so a replay pays nothing for it. An entry with a wrong proof is logged, charged to its host, and never signed.
 
+### A second reading
+
+A model that had not written the code looked for attacks, and found none.
+
+| Question | Answer |
+|---|---|
+| Can a host guess the challenges? | One hash gives all eight, so it must guess 128 bits. Two answers to one round differ by less than the prime e, and give r. |
+| Does the log help to get a token? | No more than a forgery: for any x, R = t^e/x has the public blinded signature t, and the proof and `jti` can be simulated with a random oracle. |
+| A host uses x·R of another's entry as its factor, whose root is public | It gets σ'·σ·r, and so only its own σ'. |
+| A later holder of the instance replays R and its proof | Both signatures have one r, so whoever has the first token derives the second. That has the same subject and audiences, and the holder could have had it anyway. |
+| `proveShare` takes any x from a peer | It only confirms a share that the peer has. With four shares, the peer can check that by combining. |
+
+What is missing is a reduction for many adaptive requests: extracting each r rewinds the host, which is the known gap of such Fiat-Shamir proofs. The host's arithmetic on r does not take constant time.
+
 ## The state
 
 | Question | Choice | Alternative |
