@@ -10,7 +10,7 @@ typical pod takes several kilobytes, so controller-runtime's default cache was n
 | Objects of our own types in the cache, interned labels, `GOGC` 50 | 308 MB at 50,000 pods; 140 MB at 15,000 | on an overloaded machine, with a backlog of requests in the first case |
 | One copy of each endpoint, no namespace index for requests, `GOGC` 40 | 263 to 268 MB; 127 MB | the three were not measured apart |
 
-A transform that keeps `corev1.Pod` would keep over a kilobyte of empty fields, so the transform returns another type, and the code reads the informer's store instead of the cache's `Get`.
+A transform that keeps `corev1.Pod` would keep over a kilobyte of empty fields, so the transform returns another type, and the code has its own store instead of controller-runtime's cache.
 A transform does not help while an informer lists: without streaming lists it first decodes every object. The list function therefore pages and compacts by itself, and the successor in `TestLoad`
 takes that path: 245 to 249 MB.
 

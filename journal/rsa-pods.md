@@ -10,7 +10,7 @@ The controller used only the Ed25519 root, and [only workloads that ask](rsa-iss
 
 The manual's pods select bundles by signer with an empty label selector, so an RSA bundle under the first signer would have reached all of them.
 The ConfigMap has a second name too. Further keys in `septet-trust` would have put three copies of the CRL under one limit of 1 MiB, for workloads that need one.
-A field selector has one value, and RBAC limits a watch to a name only with one, so each issuer has its own cache. Each has its own workers as well: a request holds one for up to a minute while a root cannot sign.
+A field selector has one value, and RBAC limits a watch to a name only with one, so each issuer has its own watches. Each has its own workers as well: a request holds one for up to a minute while a root cannot sign.
 
 A controller that has just started has the logged CRL a round trip before the RSA signatures. Publishing it at once would remove the RSA CRLs from every ConfigMap
 at each restart, and nginx rejects a certificate whose root has none. Waiting without a limit would let a root that cannot sign stop all revocations. It waits up to 5 s.

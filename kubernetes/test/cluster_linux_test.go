@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
@@ -33,10 +34,11 @@ type cluster struct {
 	directory string
 	septet    *harness.Cluster
 	// resolver is a client of the development host, which also stands for a machine outside Kubernetes.
-	resolver   *client.Client
-	apiServer  *devcluster.Process
-	kubernetes *kubernetes.Clientset
-	apis       objects.APIs
+	resolver       *client.Client
+	apiServer      *devcluster.Process
+	apiServerFlags []string
+	kubernetes     *kubernetes.Clientset
+	apis           objects.APIs
 	// getBlock returns a block of the manual.
 	getBlock func(name string) string
 }
@@ -64,20 +66,29 @@ func startCluster(t *testing.T, options devcluster.Options, apiServerFlags ...st
 	harness.Check(t, os.Symlink(filepath.Join(repository, "deploy"), "deploy"))
 	c.runTestdataScript("create-credentials.sh")
 	c.startProcess("etcd", "--data-dir=etcd", "--unsafe-no-fsync", "--quota-backend-bytes=8000000000")
-	c.apiServer = c.startProcess("kube-apiserver", append([]string{
+	c.apiServerFlags = append([]string{
 		"--etcd-servers=http://127.0.0.1:2379", "--advertise-address=" + nodeAddress, "--service-cluster-ip-range=10.96.0.0/16",
 		"--tls-cert-file=admin.pem", "--tls-private-key-file=admin.key", "--client-ca-file=ca.pem",
 		"--kubelet-client-certificate=admin.pem", "--kubelet-client-key=admin.key", "--kubelet-preferred-address-types=InternalIP",
 		"--service-account-key-file=service-account.key", "--service-account-signing-key-file=service-account.key", "--service-account-issuer=https://" + nodeAddress,
 		"--authorization-mode=Node,RBAC", "--enable-admission-plugins=NodeRestriction", "--feature-gates=" + featureGates,
 		"--runtime-config=certificates.k8s.io/v1alpha1=true,certificates.k8s.io/v1beta1=true",
-	}, apiServerFlags...)...)
+	}, apiServerFlags...)
+	c.apiServer = c.startProcess("kube-apiserver", c.apiServerFlags...)
 	c.startSeptet(options)
 	c.kubernetes = kubernetes.NewForConfigOrDie(c.loadKubeconfig("admin"))
 	c.waitForCommand("kubectl get --raw /readyz")
 	c.apis = testutil.Must(objects.DiscoverAPIs(c.kubernetes))
 	t.Log("the API server has", c.apis)
 	return c
+}
+
+// restartAPIServer kills it, and returns once it is ready again after outage.
+func (c *cluster) restartAPIServer(outage time.Duration) {
+	c.apiServer.Kill()
+	time.Sleep(outage)
+	c.apiServer = c.startProcess("kube-apiserver", c.apiServerFlags...)
+	c.waitForCommand("kubectl get --raw /readyz")
 }
 
 // startSeptet gives the replicas an address that pods can reach.

@@ -32,6 +32,7 @@ import (
 
 var (
 	podCountFlag = flag.Int("pods", 1200, "number of pods in TestLoad")
+	outageFlag   = flag.Duration("outage", 0, "time for which TestLoad stops the API server")
 	ratesFlag    = flag.String("rates", "100", "requests a second in the phases of TestLoad, which divide the pods equally")
 )
 
@@ -218,10 +219,18 @@ func TestLoad(t *testing.T) {
 		_, after := c.readUsage(leader)
 		figures = append(figures, fmt.Sprintf("%s controller_us=%d", line, (after-before).Microseconds()/int64(len(phasePods))))
 	}
-	unreadyAt := time.Now()
-	harness.Check(t, c.patchPodStatus(lastPod, strings.TrimSuffix(lastAddress, ":8443"), corev1.ConditionFalse))
-	c.waitForAddresses(lastQuery)
-	removalTime := time.Since(unreadyAt)
+	measureRemoval := func() time.Duration {
+		unreadyAt := time.Now()
+		harness.Check(t, c.patchPodStatus(lastPod, strings.TrimSuffix(lastAddress, ":8443"), corev1.ConditionFalse))
+		c.waitForAddresses(lastQuery)
+		return time.Since(unreadyAt)
+	}
+	removalTime := measureRemoval()
+	harness.Check(t, c.patchPodStatus(lastPod, strings.TrimSuffix(lastAddress, ":8443"), corev1.ConditionTrue))
+	c.waitForAddresses(lastQuery, lastAddress)
+	peakBeforeOutage, _ := c.readUsage(leader)
+	c.restartAPIServer(*outageFlag)
+	removalTimeAfterOutage := measureRemoval()
 
 	// The standby lists in pages, as with an API server that cannot stream a list.
 	standby := c.startController(2, "KUBE_FEATURE_WatchListClient=false")
@@ -237,6 +246,6 @@ func TestLoad(t *testing.T) {
 		t.Errorf("the failover has logged %d entries for %d pods", entryCount, len(pods))
 	}
 	standbyPeak, _ := c.readUsage(standby)
-	t.Logf("pods=%d\n%s\nleader_peak_mb=%d successor_peak_mb=%d removal_s=%.1f failover_s=%.1f failover_entries=%d",
-		len(pods), strings.Join(figures, "\n"), leaderPeak, standbyPeak, removalTime.Seconds(), failoverTime.Seconds(), entryCount)
+	t.Logf("pods=%d\n%s\nleader_peak_mb=%d with_outage_mb=%d successor_peak_mb=%d removal_s=%.1f after_outage_s=%.1f failover_s=%.1f failover_entries=%d",
+		len(pods), strings.Join(figures, "\n"), peakBeforeOutage, leaderPeak, standbyPeak, removalTime.Seconds(), removalTimeAfterOutage.Seconds(), failoverTime.Seconds(), entryCount)
 }

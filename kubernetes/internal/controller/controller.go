@@ -14,7 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-logr/logr"
 	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -26,8 +25,7 @@ import (
 	"k8s.io/client-go/rest"
 	"k8s.io/client-go/tools/leaderelection/resourcelock"
 	"k8s.io/client-go/tools/record"
-	"sigs.k8s.io/controller-runtime/pkg/cache"
-	"sigs.k8s.io/controller-runtime/pkg/cluster"
+	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"github.com/lomafreight/septet/internal/base/httpserver"
 	"github.com/lomafreight/septet/internal/host/blocking"
@@ -60,7 +58,7 @@ type Config struct {
 type controller struct {
 	Config
 	apis     objects.APIs
-	cluster  cluster.Cluster
+	client   client.WithWatch
 	recorder record.EventRecorder
 	// source is that of objects.IssuerFROST.
 	source *trust.Source
@@ -72,12 +70,18 @@ type controller struct {
 	certManagerRequests *objects.Store[objects.Request]
 	// issuers has the indexes of objects.Issuers.
 	issuers []*issuerState
+	// stores has every Store above.
+	stores []store
+}
+
+type store interface {
+	Run(context.Context)
+	WaitUntilFilled(context.Context) bool
 }
 
 // An issuerState holds what each issuer has for itself.
 type issuerState struct {
 	objects.Issuer
-	cache       cache.Cache
 	source      *trust.Source
 	configMaps  *objects.Store[objects.ConfigMap]
 	podRequests *objects.Store[objects.Request]
@@ -95,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	c := &controller{Config: config}
-	if err := c.openStores(ctx, discoveryClient); err != nil {
+	if err := c.createStores(discoveryClient); err != nil {
 		return err
 	}
 	reader, err := blocking.NewForController(config.Septet, "")
@@ -111,15 +115,21 @@ func Run(ctx context.Context, config Config) error {
 	// This recorder has a bounded queue and a rate limit for each object, unlike that of events.k8s.io.
 	broadcaster := record.NewBroadcaster(record.WithContext(ctx))
 	broadcaster.StartRecordingToSink(&corev1client.EventSinkImpl{Interface: core.Events("")})
-	c.recorder = broadcaster.NewRecorder(c.cluster.GetScheme(), corev1.EventSource{Component: name})
+	c.recorder = broadcaster.NewRecorder(c.client.Scheme(), corev1.EventSource{Component: name})
 	lock := &resourcelock.LeaseLock{
 		LeaseMeta: metav1.ObjectMeta{Namespace: config.Namespace, Name: name}, Client: leases, LockConfig: resourcelock.ResourceLockConfig{Identity: config.PodName},
 	}
 
 	config.Logger.Info("started", "apis", c.apis.String())
 	var tasks []func(context.Context) error
+	for _, s := range c.stores {
+		tasks = append(tasks, func(ctx context.Context) error {
+			s.Run(ctx)
+			return nil
+		})
+	}
 	for _, issuer := range c.issuers {
-		tasks = append(tasks, issuer.cache.Start, func(ctx context.Context) error {
+		tasks = append(tasks, func(ctx context.Context) error {
 			issuer.source.Run(ctx)
 			return nil
 		})
@@ -130,7 +140,7 @@ func Run(ctx context.Context, config Config) error {
 		},
 		func(ctx context.Context) error { return c.watchAPIs(ctx, discoveryClient) },
 		func(ctx context.Context) error {
-			c.status.hasCache.Store(c.waitForCaches(ctx))
+			c.status.hasCache.Store(c.waitForStores(ctx))
 			return nil
 		},
 		func(ctx context.Context) error {
@@ -156,46 +166,39 @@ func runAll(ctx context.Context, tasks ...func(context.Context) error) error {
 	return group.Wait()
 }
 
-func (c *controller) openStores(ctx context.Context, server discovery.ServerResourcesInterface) (err error) {
+func (c *controller) createStores(server discovery.ServerResourcesInterface) (err error) {
 	if c.apis, err = objects.DiscoverAPIs(server); err != nil {
 		return err
 	}
-	c.cluster, err = cluster.New(c.Kubernetes, func(options *cluster.Options) {
-		options.Logger = logr.FromSlogHandler(c.Logger.Handler())
-	})
-	if err != nil {
+	if c.client, err = client.NewWithWatch(c.Kubernetes, client.Options{}); err != nil {
 		return err
 	}
-	openRequests := func(source cache.Cache, kind schema.GroupVersionKind) (*objects.Store[objects.Request], error) {
-		if kind.Empty() {
-			return nil, nil
-		}
-		return objects.OpenStore[objects.Request](ctx, source, kind, objects.NewUnstructured(kind))
-	}
-	var errs [3]error
 	for _, issuer := range objects.Issuers {
-		state, options := &issuerState{Issuer: issuer}, objects.NewCacheOptions(c.apis, issuer)
-		options.HTTPClient, options.Mapper = c.cluster.GetHTTPClient(), c.cluster.GetRESTMapper()
-		if state.cache, err = cache.New(c.Kubernetes, options); err != nil {
-			return err
-		}
-		state.configMaps, errs[0] = objects.OpenStore[objects.ConfigMap](ctx, state.cache, corev1.SchemeGroupVersion.WithKind("ConfigMap"), new(corev1.ConfigMap))
-		state.podRequests, errs[1] = openRequests(state.cache, c.apis.PodRequest)
-		if err := errors.Join(errs[:]...); err != nil {
-			return err
-		}
-		c.issuers = append(c.issuers, state)
+		c.issuers = append(c.issuers, &issuerState{
+			Issuer:      issuer,
+			configMaps:  addStore[objects.ConfigMap](c, corev1.SchemeGroupVersion.WithKind("ConfigMap"), client.MatchingFields{"metadata.name": issuer.QualifyName(objects.ConfigMapName)}),
+			podRequests: addStore[objects.Request](c, c.apis.PodRequest, client.MatchingFields{"spec.signerName": issuer.QualifyName(objects.SignerName)}),
+		})
 	}
-	shared := c.issuers[objects.IssuerFROST].cache
-	c.pods, errs[0] = objects.OpenStore[objects.Pod](ctx, shared, corev1.SchemeGroupVersion.WithKind("Pod"), new(corev1.Pod))
-	c.services, errs[1] = objects.OpenStore[objects.Service](ctx, shared, corev1.SchemeGroupVersion.WithKind("Service"), new(corev1.Service))
-	c.certManagerRequests, errs[2] = openRequests(shared, c.apis.CertManagerRequest)
-	return errors.Join(errs[:]...)
+	c.pods = addStore[objects.Pod](c, corev1.SchemeGroupVersion.WithKind("Pod"))
+	c.services = addStore[objects.Service](c, corev1.SchemeGroupVersion.WithKind("Service"), client.MatchingLabels{objects.RegisterLabel: "true"})
+	c.certManagerRequests = addStore[objects.Request](c, c.apis.CertManagerRequest)
+	return nil
 }
 
-// waitForCaches returns false if ctx ends first.
-func (c *controller) waitForCaches(ctx context.Context) bool {
-	return !slices.ContainsFunc(c.issuers, func(issuer *issuerState) bool { return !issuer.cache.WaitForCacheSync(ctx) })
+// addStore returns nil if kind is empty.
+func addStore[T any](c *controller, kind schema.GroupVersionKind, selectors ...client.ListOption) *objects.Store[T] {
+	if kind.Empty() {
+		return nil
+	}
+	added := objects.NewStore[T](kind, objects.NewSource(c.client, kind, selectors...))
+	c.stores = append(c.stores, added)
+	return added
+}
+
+// waitForStores returns false if ctx ends first.
+func (c *controller) waitForStores(ctx context.Context) bool {
+	return !slices.ContainsFunc(c.stores, func(s store) bool { return !s.WaitUntilFilled(ctx) })
 }
 
 func (c *controller) watchAPIs(ctx context.Context, server discovery.ServerResourcesInterface) error {
@@ -230,7 +233,7 @@ func (c *controller) leadTerm(ctx context.Context) error {
 }
 
 func (c *controller) runControllers(ctx context.Context, registry *instances.Registry) error {
-	if !c.waitForCaches(ctx) {
+	if !c.waitForStores(ctx) {
 		return nil
 	}
 	// With older objects than its predecessor has had, this leader would withdraw ready pods and register others.
@@ -245,12 +248,11 @@ func (c *controller) runControllers(ctx context.Context, registry *instances.Reg
 		return err
 	}
 	c.Logger.Info("instances declared", "count", registry.CountInstances())
-	client := c.cluster.GetClient()
-	publisher := &trust.BundlePublisher{Kind: c.apis.TrustBundle, Client: client, Septet: registry.GetClient(), Logger: c.Logger}
+	publisher := &trust.BundlePublisher{Kind: c.apis.TrustBundle, Client: c.client, Septet: registry.GetClient(), Logger: c.Logger}
 	tasks := []func(context.Context) error{podController.Run, publisher.Run}
-	config := signer.Config{Registry: registry, Client: client, PublishRoots: publisher.PublishRoots, Recorder: c.recorder, Answers: c.status.answers, Logger: c.Logger}
+	config := signer.Config{Registry: registry, Client: c.client, PublishRoots: publisher.PublishRoots, Recorder: c.recorder, Answers: c.status.answers, Logger: c.Logger}
 	for _, issuer := range c.issuers {
-		writer := &trust.ConfigMapWriter{Source: issuer.source, ConfigMaps: issuer.configMaps, Client: client, Recorder: c.recorder, Logger: c.Logger}
+		writer := &trust.ConfigMapWriter{Source: issuer.source, ConfigMaps: issuer.configMaps, Client: c.client, Recorder: c.recorder, Logger: c.Logger}
 		tasks, config.Issuer = append(tasks, writer.Run), issuer.Issuer
 		if config.Requests = issuer.podRequests; config.Requests != nil {
 			tasks = append(tasks, signer.NewForPods(config, c.pods).Run)

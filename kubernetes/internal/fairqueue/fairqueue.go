@@ -31,7 +31,7 @@ type Config struct {
 	Name        string
 	WorkerCount int
 	// Watch starts to pass the keys that need work to enqueue, until ctx ends.
-	Watch func(ctx context.Context, enqueue func(Key)) error
+	Watch func(ctx context.Context, enqueue func(Key))
 	// Reconcile never runs twice at once for one key. It is repeated after an error, and after retryDelay unless that is 0.
 	Reconcile func(ctx context.Context, key Key) (retryDelay time.Duration, err error)
 	Logger    *slog.Logger
@@ -55,7 +55,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	err = instance.Watch(source.TypedFunc[Key](func(_ context.Context, queue workqueue.TypedRateLimitingInterface[Key]) error {
-		return config.Watch(ctx, queue.Add)
+		config.Watch(ctx, queue.Add)
+		return nil
 	}))
 	if err != nil {
 		return err

@@ -18,11 +18,10 @@ func runUntil(t *testing.T, keys []Key, reconcile func(callCount int, key Key) (
 	defer cancel()
 	testutil.RequireNoError(t, Run(ctx, Config{
 		Name: t.Name(), WorkerCount: 1, Logger: slog.New(slog.DiscardHandler),
-		Watch: func(_ context.Context, enqueue func(Key)) error {
+		Watch: func(_ context.Context, enqueue func(Key)) {
 			for _, key := range keys {
 				enqueue(key)
 			}
-			return nil
 		},
 		Reconcile: func(ctx context.Context, key Key) (time.Duration, error) {
 			if ctx.Err() != nil {

@@ -1,7 +1,6 @@
 package objects
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -23,7 +22,7 @@ const (
 )
 
 // WaitUntilCurrent returns once s has every change that precedes the call, or with the end of ctx. A watch that has
-// synced can lag by a minute while it reconnects. See journal/bugs/endpoints/kubernetes-successor-with-outdated-watch.md.
+// synced can lag while it reconnects. See journal/bugs/endpoints/kubernetes-successor-with-outdated-watch.md.
 func (s *Store[T]) WaitUntilCurrent(ctx context.Context, logger *slog.Logger) error {
 	return wait.PollUntilContextCancel(ctx, catchUpRetryDelay, true, func(ctx context.Context) (bool, error) {
 		attempt, cancel := context.WithTimeout(ctx, catchUpTimeout)
@@ -42,14 +41,10 @@ func (s *Store[T]) WaitUntilCurrent(ctx context.Context, logger *slog.Logger) er
 	})
 }
 
-func (s *Store[T]) getVersion() string {
-	return cmp.Or(s.informer.GetIndexer().LastStoreSyncResourceVersion(), s.informer.LastSyncResourceVersion())
-}
-
 // findLatestChange returns a resource version that s will reach, and after which no change precedes the call. That of a
 // list is of all kinds, so s might reach it only with the next bookmark. A second watch shows the changes up to there.
 func (s *Store[T]) findLatestChange(ctx context.Context) (version string, err error) {
-	list, err := s.informer.source.ListWithContext(ctx, metav1.ListOptions{Limit: 1})
+	list, err := s.source.ListWithContext(ctx, metav1.ListOptions{Limit: 1})
 	if err != nil {
 		return "", err
 	}
@@ -58,7 +53,7 @@ func (s *Store[T]) findLatestChange(ctx context.Context) (version string, err er
 		return "", err
 	}
 	version, startedAt := s.getVersion(), time.Now()
-	events, err := s.informer.source.WatchWithContext(ctx, metav1.ListOptions{ResourceVersion: version, TimeoutSeconds: new(int64(replaySeconds))})
+	events, err := s.source.WatchWithContext(ctx, metav1.ListOptions{ResourceVersion: version, TimeoutSeconds: new(int64(replaySeconds))})
 	if err != nil {
 		return "", err
 	}

@@ -2,144 +2,187 @@ package objects
 
 import (
 	"context"
-	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
-	corev1 "k8s.io/api/core/v1"
-	"k8s.io/apimachinery/pkg/api/meta"
-	metainternalversion "k8s.io/apimachinery/pkg/apis/meta/internalversion"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
-	"k8s.io/apimachinery/pkg/fields"
-	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/wait"
 	toolscache "k8s.io/client-go/tools/cache"
-	"sigs.k8s.io/controller-runtime/pkg/cache"
-	"sigs.k8s.io/controller-runtime/pkg/client"
 )
 
-// pageSize bounds the objects of one list call.
-const pageSize = 500
-
-// NewUnstructured returns an empty object of kind.
-func NewUnstructured(kind schema.GroupVersionKind) *unstructured.Unstructured {
-	object := new(unstructured.Unstructured)
-	object.SetGroupVersionKind(kind)
-	return object
-}
-
-// NewCacheOptions returns the options of a cache for OpenStore. The cache's own Get and List cannot be used.
-// Each issuer needs its own cache, since a field selector has one value.
-func NewCacheOptions(apis APIs, issuer Issuer) cache.Options {
-	options := cache.Options{
-		SyncPeriod:  new(time.Duration),
-		NewInformer: newInformer,
-		DefaultTransform: func(object any) (any, error) {
-			if complete, isObject := object.(runtime.Object); isObject {
-				return Compact(complete), nil
-			}
-			return object, nil
-		},
-		ByObject: map[client.Object]cache.ByObject{
-			&corev1.Service{}:   {Label: labels.SelectorFromSet(labels.Set{RegisterLabel: "true"})},
-			&corev1.ConfigMap{}: {Field: fields.OneTermEqualSelector("metadata.name", issuer.QualifyName(ConfigMapName))},
-		},
-	}
-	if !apis.PodRequest.Empty() {
-		options.ByObject[NewUnstructured(apis.PodRequest)] = cache.ByObject{Field: fields.OneTermEqualSelector("spec.signerName", issuer.QualifyName(SignerName))}
-	}
-	return options
-}
-
-// newInformer compacts each page of a list. An informer would otherwise hold every complete object at once, if the API
-// server cannot stream them in a watch.
-func newInformer(source toolscache.ListerWatcher, example runtime.Object, resyncPeriod time.Duration, indexers toolscache.Indexers) toolscache.SharedIndexInformer {
-	if _, isRequest := example.(*unstructured.Unstructured); isRequest {
-		indexers = nil // Nothing lists the requests of a namespace.
-	}
-	complete := toolscache.ToListerWatcherWithContext(source)
-	listPage := func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
-		options.Limit, options.ResourceVersion, options.ResourceVersionMatch = pageSize, "", "" // The API server ignores Limit at version "0".
-		list, err := complete.ListWithContext(ctx, options)
-		if err != nil {
-			return nil, err
-		}
-		listMeta, err := meta.ListAccessor(list)
-		if err != nil {
-			return nil, err
-		}
-		page := &metainternalversion.List{ListMeta: metav1.ListMeta{ResourceVersion: listMeta.GetResourceVersion(), Continue: listMeta.GetContinue()}}
-		return page, meta.EachListItem(list, func(item runtime.Object) error {
-			page.Items = append(page.Items, Compact(item))
-			return nil
-		})
-	}
-	compacting := &toolscache.ListWatch{ListWithContextFunc: listPage, WatchFuncWithContext: complete.WatchWithContext}
-	return &informer{toolscache.NewSharedIndexInformer(compacting, example, resyncPeriod, indexers), complete}
-}
-
-type informer struct {
-	toolscache.SharedIndexInformer
-	// source gives complete objects, with the informer's selectors.
-	source toolscache.ListerWatcherWithContext
-}
+// A failed list or watch is repeated after one to two times reconnectDelay. An informer's delay cannot be set, and
+// grows to a minute, for which ended pods would stay registered after an outage of the API server.
+const reconnectDelay = 300 * time.Millisecond
 
 // A Store holds the objects of one kind, as type T of this package. It is safe for concurrent use.
 type Store[T any] struct {
-	Kind     schema.GroupVersionKind
-	informer *informer
+	Kind schema.GroupVersionKind
+	// source gives complete objects.
+	source toolscache.ListerWatcherWithContext
+	// filled is closed after the first list.
+	filled     chan struct{}
+	markFilled func()
+
+	// changeMutex orders the changes and their callbacks, which may read the Store. It guards callbacks.
+	changeMutex sync.Mutex
+	callbacks   map[*func(previous, current *T)]bool
+
+	mutex sync.RWMutex
+	// namespaces maps a namespace and a name to an object. It has every change up to the resource version.
+	namespaces map[string]map[string]*T
+	version    string
 }
 
-// OpenStore returns the Store of kind, whose Go type is that of example. It is filled once source has started.
-func OpenStore[T any](ctx context.Context, source cache.Cache, kind schema.GroupVersionKind, example client.Object) (*Store[T], error) {
-	opened, err := source.GetInformer(ctx, example)
-	if err != nil {
-		return nil, fmt.Errorf("watch %s: %w", kind.Kind, err)
+// NewStore returns a Store that Run fills from source.
+func NewStore[T any](kind schema.GroupVersionKind, source toolscache.ListerWatcherWithContext) *Store[T] {
+	filled := make(chan struct{})
+	return &Store[T]{
+		Kind: kind, source: source, filled: filled, markFilled: sync.OnceFunc(func() { close(filled) }),
+		callbacks: map[*func(previous, current *T)]bool{}, namespaces: map[string]map[string]*T{},
 	}
-	return &Store[T]{kind, opened.(*informer)}, nil
 }
 
-func convertObject[T any](object any) *T {
-	if deleted, isDeleted := object.(toolscache.DeletedFinalStateUnknown); isDeleted {
-		object = deleted.Obj
+// Run follows the API server until ctx ends.
+func (s *Store[T]) Run(ctx context.Context) {
+	toolscache.NewReflectorWithOptions(compactLists(s.source), nil, storeWriter[T]{s}, toolscache.ReflectorOptions{
+		Name: s.Kind.Kind, TypeDescription: s.Kind.String(), Backoff: &wait.Backoff{Duration: reconnectDelay, Jitter: 1},
+	}).RunWithContext(ctx)
+}
+
+// WaitUntilFilled returns false if ctx ends before the first list.
+func (s *Store[T]) WaitUntilFilled(ctx context.Context) bool {
+	select {
+	case <-s.filled:
+		return true
+	case <-ctx.Done():
+		return false
 	}
-	converted, _ := object.(*T)
-	return converted
+}
+
+func (s *Store[T]) getVersion() string {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.version
 }
 
 // Get returns nil if there is no object with key.
 func (s *Store[T]) Get(key types.NamespacedName) *T {
-	object, _, _ := s.informer.GetIndexer().GetByKey(key.String()) // An indexer in memory does not fail.
-	return convertObject[T](object)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.namespaces[key.Namespace][key.Name]
 }
 
-// List returns the objects of namespace, or all if that is metav1.NamespaceAll. A Store of requests supports only the latter.
-func (s *Store[T]) List(namespace string) []*T {
-	var stored []any
-	if namespace == metav1.NamespaceAll {
-		stored = s.informer.GetIndexer().List()
-	} else {
-		stored, _ = s.informer.GetIndexer().ByIndex(toolscache.NamespaceIndex, namespace) // The cache has created the index.
+// List returns the objects of namespace, or all if that is metav1.NamespaceAll.
+func (s *Store[T]) List(namespace string) (list []*T) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if namespace != metav1.NamespaceAll {
+		return slices.Collect(maps.Values(s.namespaces[namespace]))
 	}
-	list := make([]*T, len(stored))
-	for index, object := range stored {
-		list[index] = convertObject[T](object)
+	for _, objects := range s.namespaces {
+		list = slices.AppendSeq(list, maps.Values(objects))
 	}
 	return list
 }
 
 // Watch calls callback with each object, and then with each change until ctx ends. Previous is nil for a new object, and
-// current for a deleted one.
-func (s *Store[T]) Watch(ctx context.Context, callback func(previous, current *T)) error {
-	registration, err := s.informer.AddEventHandler(toolscache.ResourceEventHandlerFuncs{
-		AddFunc:    func(object any) { callback(nil, convertObject[T](object)) },
-		UpdateFunc: func(previous, current any) { callback(convertObject[T](previous), convertObject[T](current)) },
-		DeleteFunc: func(object any) { callback(convertObject[T](object), nil) },
-	})
-	if err == nil {
-		context.AfterFunc(ctx, func() { _ = s.informer.RemoveEventHandler(registration) }) // It fails only for another informer's registration.
+// current for a deleted one. The next change waits for callback.
+func (s *Store[T]) Watch(ctx context.Context, callback func(previous, current *T)) {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	for _, object := range s.List(metav1.NamespaceAll) {
+		callback(nil, object)
 	}
-	return err
+	s.callbacks[&callback] = true
+	context.AfterFunc(ctx, func() {
+		s.changeMutex.Lock()
+		defer s.changeMutex.Unlock()
+		delete(s.callbacks, &callback)
+	})
+}
+
+// A storeWriter takes the changes of a reflector. Its methods run on one goroutine.
+type storeWriter[T any] struct{ *Store[T] }
+
+// setObject deletes key if current is nil.
+func (w storeWriter[T]) setObject(key types.NamespacedName, current *T) {
+	w.changeMutex.Lock()
+	defer w.changeMutex.Unlock()
+	w.mutex.Lock()
+	objects := w.namespaces[key.Namespace]
+	previous := objects[key.Name]
+	switch {
+	case current == nil:
+		if delete(objects, key.Name); len(objects) == 0 {
+			delete(w.namespaces, key.Namespace)
+		}
+	case objects == nil:
+		w.namespaces[key.Namespace] = map[string]*T{key.Name: current}
+	default:
+		objects[key.Name] = current
+	}
+	w.mutex.Unlock()
+	if previous != nil || current != nil {
+		for callback := range w.callbacks {
+			(*callback)(previous, current)
+		}
+	}
+}
+
+func getKey(object any) types.NamespacedName {
+	return types.NamespacedName{Namespace: object.(metav1.Object).GetNamespace(), Name: object.(metav1.Object).GetName()}
+}
+
+func getResourceVersion(object any) string { return object.(metav1.Object).GetResourceVersion() }
+
+func (w storeWriter[T]) Add(object any) error { return w.Update(object) }
+
+func (w storeWriter[T]) Update(object any) error {
+	compact := any(Compact(object.(runtime.Object)))
+	w.setObject(getKey(compact), compact.(*T))
+	return w.Bookmark(getResourceVersion(object))
+}
+
+func (w storeWriter[T]) Delete(object any) error {
+	w.setObject(getKey(object), nil)
+	return w.Bookmark(getResourceVersion(object))
+}
+
+// Replace takes compact objects, and reports only those that have changed. The deletions come first, since they are urgent.
+func (w storeWriter[T]) Replace(objects []any, version string) error {
+	isListed := make(map[types.NamespacedName]bool, len(objects))
+	for _, object := range objects {
+		isListed[getKey(object)] = true
+	}
+	for _, stored := range w.List(metav1.NamespaceAll) {
+		if key := getKey(stored); !isListed[key] {
+			w.setObject(key, nil)
+		}
+	}
+	for _, object := range objects {
+		if stored := w.Get(getKey(object)); stored == nil || getResourceVersion(stored) != getResourceVersion(object) {
+			w.setObject(getKey(object), object.(*T))
+		}
+	}
+	defer w.markFilled()
+	return w.Bookmark(version)
+}
+
+func (w storeWriter[T]) Bookmark(version string) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.version = version
+	return nil
+}
+
+func (storeWriter[T]) Resync() error { return nil }
+
+// Transformer compacts each object of a streamed list as it arrives.
+func (storeWriter[T]) Transformer() toolscache.TransformFunc {
+	return func(object any) (any, error) { return Compact(object.(runtime.Object)), nil }
 }

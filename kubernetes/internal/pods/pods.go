@@ -58,7 +58,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	return fairqueue.Run(ctx, fairqueue.Config{Name: "pods", WorkerCount: workerCount, Watch: c.watchChanges, Reconcile: c.reconcilePod, Logger: c.Logger})
 }
 
-func (c *Controller) watchChanges(ctx context.Context, enqueue func(fairqueue.Key)) error {
+func (c *Controller) watchChanges(ctx context.Context, enqueue func(fairqueue.Key)) {
 	go func() {
 		for {
 			select {
@@ -71,19 +71,17 @@ func (c *Controller) watchChanges(ctx context.Context, enqueue func(fairqueue.Ke
 			}
 		}
 	}()
-	return errors.Join(
-		c.Pods.Watch(ctx, func(previous, current *objects.Pod) { enqueue(cmp.Or(current, previous).GetKey()) }),
-		c.Services.Watch(ctx, func(previous, current *objects.Service) {
-			if current != nil {
-				c.reportProblem(current, checkService(current))
+	c.Pods.Watch(ctx, func(previous, current *objects.Pod) { enqueue(cmp.Or(current, previous).GetKey()) })
+	c.Services.Watch(ctx, func(previous, current *objects.Service) {
+		if current != nil {
+			c.reportProblem(current, checkService(current))
+		}
+		for _, pod := range c.Pods.List(cmp.Or(current, previous).Namespace) {
+			if previous != nil && previous.SelectsPod(pod) || current != nil && current.SelectsPod(pod) {
+				enqueue(pod.GetKey())
 			}
-			for _, pod := range c.Pods.List(cmp.Or(current, previous).Namespace) {
-				if previous != nil && previous.SelectsPod(pod) || current != nil && current.SelectsPod(pod) {
-					enqueue(pod.GetKey())
-				}
-			}
-		}),
-	)
+		}
+	})
 }
 
 func (c *Controller) reportProblem(service *objects.Service, err error) {

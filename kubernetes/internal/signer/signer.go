@@ -109,8 +109,8 @@ type Signer struct {
 func (s *Signer) Run(ctx context.Context) error {
 	return fairqueue.Run(ctx, fairqueue.Config{
 		Name: s.Issuer.QualifyName(strings.ToLower(s.Requests.Kind.Kind)), WorkerCount: workerCount, Reconcile: s.reconcileRequest, Logger: s.Logger,
-		Watch: func(ctx context.Context, enqueue func(fairqueue.Key)) error {
-			return s.Requests.Watch(ctx, func(previous, current *objects.Request) {
+		Watch: func(ctx context.Context, enqueue func(fairqueue.Key)) {
+			s.Requests.Watch(ctx, func(previous, current *objects.Request) {
 				if s.isPending(current) {
 					enqueue(current.GetKey())
 				} else if s.isPending(previous) {

@@ -40,7 +40,7 @@ func (w *ConfigMapWriter) Run(ctx context.Context) error {
 	})
 }
 
-func (w *ConfigMapWriter) watchChanges(ctx context.Context, enqueue func(fairqueue.Key)) error {
+func (w *ConfigMapWriter) watchChanges(ctx context.Context, enqueue func(fairqueue.Key)) {
 	var enqueued *snapshot
 	go wait.UntilWithContext(ctx, func(context.Context) {
 		if latest := w.Source.latest.Load(); latest != enqueued {
@@ -50,7 +50,7 @@ func (w *ConfigMapWriter) watchChanges(ctx context.Context, enqueue func(fairque
 			}
 		}
 	}, configMapInterval)
-	return w.ConfigMaps.Watch(ctx, func(_, current *objects.ConfigMap) {
+	w.ConfigMaps.Watch(ctx, func(_, current *objects.ConfigMap) {
 		if current != nil {
 			enqueue(current.GetKey())
 		}
