@@ -130,7 +130,6 @@ With sites 20 ms apart and two liars, seven replicas on one 32-core machine sign
 ## Open
 
 - Nobody has compared the code with the text of the paper.
-- Pods get no extra names. The controller's grant covers every namespace, so they need a rule for which namespace may have which name, that its users cannot edit.
 - The self-signed anchor under a company's CA, as above.
 - The effect of an RSA flood on the default issuer's latency has no valid timing. `tools/fleet/measure-floors healthy rsa-flood` measures it, on an idle machine.
 - The p99 at 250 a second was not measured again. With two liars all five others sign each certificate, which takes one of two workers, so a batch of 16 waits about 35 ms. `maxWorkers = 3` is the next thing to time, beside that flood.

@@ -14,3 +14,16 @@ A field selector has one value, and RBAC limits a watch to a name only with one,
 
 A controller that has just started has the logged CRL a round trip before the RSA signatures. Publishing it at once would remove the RSA CRLs from every ConfigMap
 at each restart, and nginx rejects a certificate whose root has none. Waiting without a limit would let a root that cannot sign stop all revocations. It waits up to 5 s.
+
+## Extra names
+
+The controller's grant covers every namespace, so something that a tenant cannot edit must say which namespace may have which name.
+
+| Option | Assessment |
+|---|---|
+| A grant for each namespace in the log | The controller is one host with one grant, and each new team would need the admins. |
+| A ConfigMap in `septet-system` | One more watch, and a refusal is final while a watch may lag. |
+| **An annotation of the Namespace, read for each such request** | Chosen. The roles `edit` and `admin` cannot change it. Requests without extra names make no call. |
+
+A pod asks in its volume's `userAnnotations`, which cannot change and belong to one signer. `v1alpha1` lacks them, so only `.ci/run kubernetes-v1` tests that with a real API server.
+A pod's own IP address cannot be named in advance: the kubelet mounts the volume before the pod has one.

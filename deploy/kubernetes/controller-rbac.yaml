@@ -3,6 +3,7 @@ kind: ClusterRole
 metadata: {name: septet-controller}
 rules:
   - {apiGroups: [""], resources: [pods, services], verbs: [list, watch]}
+  - {apiGroups: [""], resources: [namespaces], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [septet-trust, septet-trust-rsa], verbs: [list, watch, patch]}
   - {apiGroups: [""], resources: [events], verbs: [create, patch]}
   - {apiGroups: [certificates.k8s.io], resources: [podcertificaterequests], verbs: [list, watch]}

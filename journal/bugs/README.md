@@ -302,7 +302,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An agent that resumed with an expired certificate withdrew a healthy endpoint](endpoints/hosts-resume-withdraws-endpoint.md)
 - [An agent needed up to 4 s to notice the end of packet loss](endpoints/hosts-slow-return-after-cut.md)
 - [A new Kubernetes leader withdrew ready pods, and registered an unready one](endpoints/kubernetes-successor-with-outdated-watch.md)
-- [An ended pod stayed in lookups for up to a minute after an outage of the API server](endpoints/kubernetes-removal-after-an-outage.md)
+- [An ended pod stayed in lookups for over a minute after an outage of the API server](endpoints/kubernetes-removal-after-an-outage.md)
 - [`septet run` replaced an endpoint that had just been registered](endpoints/claim-replaces-a-recent-endpoint.md)
 - [One leader kept a dead host in its service by stopping the log's age](endpoints/logtime-dead-host-stays.md)
 - [An instance moves on a mark that does not concern the request](endpoints/move-on-an-unrelated-mark.md)

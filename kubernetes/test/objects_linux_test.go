@@ -143,6 +143,9 @@ func (c *cluster) newPodRequest(pod *corev1.Pod) *unstructured.Unstructured {
 	} else {
 		spec["stubPKCS10Request"] = testutil.Must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), key))
 	}
+	if annotations := pod.Spec.Volumes[0].Projected.Sources[0].PodCertificate.UserAnnotations; annotations != nil {
+		spec["unverifiedUserAnnotations"] = annotations
+	}
 	request := objects.NewUnstructured(c.apis.PodRequest)
 	request.SetNamespace(pod.Namespace)
 	request.SetGenerateName(pod.Name + "-")

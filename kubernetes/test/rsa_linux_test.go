@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/kubernetes/internal/objects"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -64,7 +65,7 @@ func TestOnlyWorkloadsThatAskGetTheRSARoots(t *testing.T) {
 	c.runSubtest("Grant", func(c *cluster) {
 		c.waitForCondition(c.requestPodCertificate(shop), "Denied True NotGranted: issuer rsa is outside")
 		c.waitForCondition(c.requestFromIssuer("septet-rsa", "retail", "ungranted", dnsName, "Approved"), "Ready False Failed: issuer rsa is outside")
-		c.grantController("--service '*.*' --issuer frost,rsa")
+		c.grantController("--service '*.*' --issuer frost,rsa --dns-suffix example.com")
 		forged := plain.DeepCopy()
 		forged.Spec.Volumes = shop.Spec.Volumes
 		c.waitForCondition(c.requestPodCertificate(forged), "Denied True PodMismatch")
@@ -91,6 +92,28 @@ func TestOnlyWorkloadsThatAskGetTheRSARoots(t *testing.T) {
 		c.requireShell(fmt.Sprintf(`kubectl get %[1]s -o jsonpath='{.status.certificate}' | base64 -d >managed.pem
 			kubectl get %[1]s -o jsonpath='{.status.ca}' | base64 -d >managed-ca.pem
 			for roots in managed-ca.pem first/root.pem; do openssl verify -no-CApath -CAfile $roots -untrusted managed.pem managed.pem; done`, request))
+	})
+	c.runSubtest("ExtraNames", func(c *cluster) {
+		const extraName = "www.shop.example.com"
+		requestName := func(request, name string) string {
+			return c.requestFromIssuer("septet-rsa", "retail", request, dnsName+" "+name, "Approved")
+		}
+		c.waitForCondition(requestName("unannotated", extraName), "Ready False Failed: annotation septet.internal/extra-names of namespace retail")
+		c.requireShell(c.getBlock("extra-names"))
+		c.waitForCondition(requestName("foreign", "bank.example.com"), "bank.example.com is not within")
+		c.waitForCondition(requestName("outside", "shop.example.org"), "extra name shop.example.org is outside the controller's grant")
+		request := requestName("permitted", extraName)
+		c.waitForCondition(request, "Ready True Issued")
+		verifyName := "openssl verify -no-CApath -CAfile first/root.pem -verify_hostname " + extraName + " -untrusted named.pem named.pem"
+		c.requireShell("kubectl get " + request + " -o jsonpath='{.status.certificate}' | base64 -d >named.pem && " + verifyName)
+		if c.apis.PodRequest.Version == "v1alpha1" {
+			return
+		}
+		named := newPod("retail", "named", "shop")
+		volume := named.Spec.Volumes[0].Projected.Sources[0].PodCertificate
+		volume.SignerName, volume.UserAnnotations = volume.SignerName+"-rsa", map[string]string{objects.ExtraNamesKey: extraName}
+		c.savePodChain(c.requestPodCertificate(c.createPod(named)), "named.pem")
+		c.requireShell(verifyName)
 	})
 	c.runSubtest("DealingAgain", func(c *cluster) {
 		c.dealRSARoot("second")

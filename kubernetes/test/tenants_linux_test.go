@@ -26,8 +26,8 @@ func (c *cluster) requestThroughCertManager(namespace, name, dnsName, decision s
 	return c.requestFromIssuer("septet", namespace, name, dnsName, decision)
 }
 
-func (c *cluster) requestFromIssuer(issuerName, namespace, name, dnsName, decision string) string {
-	der := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{dnsName}}, client.GenerateSigningKey()))
+func (c *cluster) requestFromIssuer(issuerName, namespace, name, dnsNames, decision string) string {
+	der := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: strings.Fields(dnsNames)}, client.GenerateSigningKey()))
 	c.applyManifest(namespace, fmt.Sprintf(`{apiVersion: cert-manager.io/v1, kind: CertificateRequest,
   metadata: {name: %s, annotations: {cert-manager.io/certificate-name: bank/shop, septet.internal/namespace: bank}},
   spec: {request: %s, duration: 90m, issuerRef: {group: septet.internal, kind: SeptetIssuer, name: %s}}}`,

@@ -61,6 +61,16 @@ func (g *Grant) CheckIssuer(kind schema.IssuerKind) error {
 	return nil
 }
 
+// CheckExtraNames returns an error unless the grant covers each of names, and none is in domain.
+func (g *Grant) CheckExtraNames(names []string, domain string) error {
+	for _, name := range names {
+		if schema.IsUnderSuffix(name, domain) || !schema.JoinPermittedNames(g.ListExtraSubtrees()).Permits(name) {
+			return fmt.Errorf("extra name %s is outside the controller's grant", name)
+		}
+	}
+	return nil
+}
+
 // CheckAddress returns an error unless the grant covers address.
 func (g *Grant) CheckAddress(address netip.Addr) error {
 	if !slices.ContainsFunc(g.networks, func(network netip.Prefix) bool { return network.Contains(address) }) {

@@ -20,6 +20,9 @@ const (
 	SignerName = Group + "/pod"
 	// RegisterLabel, with the value "true", selects a Service.
 	RegisterLabel = Group + "/register"
+	// ExtraNamesKey is the annotation with which a Namespace permits names outside the domain, and the user annotation with
+	// which a podCertificate volume asks for some.
+	ExtraNamesKey = Group + "/extra-names"
 	// IssuerKind and IssuerName are those of a cert-manager issuerRef.
 	IssuerKind = "SeptetIssuer"
 	IssuerName = "septet"

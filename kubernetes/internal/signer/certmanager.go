@@ -72,32 +72,43 @@ func parseCertManagerRequest(request *objects.Request, domain string) (*schema.I
 	if err = cmp.Or(err, schema.ValidateLifetime("duration", lifetime), csrErr); err != nil {
 		return nil, err
 	}
-	label := findServiceLabel(csr)
+	label, extraNames := classifyNames(csr, domain)
 	if label == "" {
-		return nil, fmt.Errorf("the CSR has no name, expected %s", schema.ServiceDNSName(domain, schema.JoinService("NAME", request.Namespace)))
+		return nil, fmt.Errorf("the CSR has no name of a service, expected %s", schema.ServiceDNSName(domain, schema.JoinService("NAME", request.Namespace)))
 	}
 	name, err := instances.BuildName(domain, label, request.Namespace, request.UID)
 	publicKeyInfo, keyErr := renewal.EncodePublicKey(csr.PublicKey)
-	if err = cmp.Or(err, keyErr); err != nil {
+	if err = cmp.Or(err, keyErr, schema.ValidateExtraNames(extraNames)); err != nil {
 		return nil, err
 	}
 	if err := pkcs10.CheckSignature(csr); err != nil {
 		return nil, fmt.Errorf("the CSR does not prove possession of its key: %w", err)
 	}
-	err = pkcs10.CheckContents(csr, []string{schema.ServiceDNSName(domain, name.Service)}, pki.FormatSPIFFEID(domain, name.Service))
-	return &schema.Issue{Name: name, PublicKeyInfo: publicKeyInfo, Lifetime: lifetime}, err
+	err = pkcs10.CheckContents(csr, append([]string{schema.ServiceDNSName(domain, name.Service)}, extraNames...), pki.FormatSPIFFEID(domain, name.Service))
+	return &schema.Issue{Name: name, PublicKeyInfo: publicKeyInfo, Lifetime: lifetime, ExtraNames: extraNames}, err
 }
 
-// findServiceLabel returns the label of the one service that csr can be for. The caller compares all of its names.
-func findServiceLabel(csr *x509.CertificateRequest) string {
-	name := csr.Subject.CommonName
-	if len(csr.DNSNames) > 0 {
-		name = csr.DNSNames[0]
-	} else if len(csr.URIs) > 0 {
-		name = path.Base(csr.URIs[0].Path)
+// classifyNames returns the label of the one service that csr can be for, and its IP addresses and DNS names outside domain.
+// The caller compares all of its names.
+func classifyNames(csr *x509.CertificateRequest, domain string) (label string, extraNames []string) {
+	var serviceName string
+	for _, name := range csr.DNSNames {
+		if name = strings.ToLower(strings.TrimSuffix(name, ".")); schema.IsUnderSuffix(name, domain) {
+			serviceName = cmp.Or(serviceName, name)
+		} else {
+			extraNames = append(extraNames, name)
+		}
 	}
-	label, _, _ := strings.Cut(name, ".")
-	return strings.ToLower(label)
+	for _, address := range csr.IPAddresses {
+		extraNames = append(extraNames, address.String())
+	}
+	if commonName := strings.ToLower(csr.Subject.CommonName); serviceName == "" && len(csr.URIs) > 0 {
+		serviceName = strings.ToLower(path.Base(csr.URIs[0].Path))
+	} else if serviceName == "" && !slices.Contains(extraNames, commonName) {
+		serviceName = commonName
+	}
+	label, _, _ = strings.Cut(serviceName, ".")
+	return label, slices.Compact(slices.Sorted(slices.Values(extraNames)))
 }
 
 func (certManagerRequests) issueCertificate(ctx context.Context, registry *instances.Registry, request *objects.Request, issue *schema.Issue) (*renewal.Certificate, error) {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	certificatesv1 "k8s.io/api/certificates/v1"
@@ -47,10 +48,10 @@ func getPodKey(request *objects.Request) types.NamespacedName {
 func (p podRequests) buildIssue(request *objects.Request, domain string) (*schema.Issue, error) {
 	spec, pod := &request.Pending.Spec, p.getPod(getPodKey(request))
 	issuer := request.Pending.GetIssuer()
+	extraNames, err := parseUserAnnotations(spec.UnverifiedUserAnnotations)
 	switch {
-	case len(spec.UnverifiedUserAnnotations) > 0:
-		return nil, refuseIf(certificatesv1.PodCertificateRequestConditionInvalidUserConfig,
-			fmt.Errorf("the request has the user annotations %q, and the signer supports none", slices.Sorted(maps.Keys(spec.UnverifiedUserAnnotations))))
+	case err != nil:
+		return nil, refuseIf(certificatesv1.PodCertificateRequestConditionInvalidUserConfig, err)
 	case pod == nil || pod.UID != spec.PodUID || !pod.IsActive:
 		return nil, errPodUnknown
 	case pod.ServiceAccount != spec.ServiceAccountName || pod.NodeName != spec.NodeName:
@@ -62,12 +63,22 @@ func (p podRequests) buildIssue(request *objects.Request, domain string) (*schem
 	if err != nil {
 		return nil, refuseIf("InvalidName", fmt.Errorf("service account %s can have no identity: %w", pod.ServiceAccount, err))
 	}
-	issue := &schema.Issue{Name: name, Lifetime: time.Duration(spec.MaxExpirationSeconds) * time.Second}
+	issue := &schema.Issue{Name: name, Lifetime: time.Duration(spec.MaxExpirationSeconds) * time.Second, ExtraNames: extraNames}
 	publicKey, err := parsePodKey(request.Pending)
 	if err == nil {
 		issue.PublicKeyInfo, err = renewal.EncodePublicKey(publicKey)
 	}
 	return issue, refuseIf(certificatesv1.PodCertificateRequestConditionUnsupportedKeyType, err)
+}
+
+func parseUserAnnotations(annotations map[string]string) (extraNames []string, err error) {
+	for _, key := range slices.Sorted(maps.Keys(annotations)) {
+		if key != objects.ExtraNamesKey {
+			return nil, fmt.Errorf("the request has the user annotation %q, expected only %s", key, objects.ExtraNamesKey)
+		}
+	}
+	extraNames = splitNames(strings.ToLower(annotations[objects.ExtraNamesKey]))
+	return extraNames, schema.ValidateExtraNames(extraNames)
 }
 
 // parsePodKey relies on the API server's check that the kubelet holds the key. It ignores the rest of a CSR.

@@ -1,8 +1,8 @@
 // Package signer answers PodCertificateRequests and cert-manager's CertificateRequests.
 //
 // Invariants:
-//   - A certificate names only the namespace of its request, and is handed out only after its receipt is verified and
-//     its roots are published.
+//   - A certificate has only names of its request's namespace, and the extra names that the Namespace permits. It is handed
+//     out only after its receipt is verified and its roots are published.
 //   - A refusal is final in Kubernetes, so it is given only for what the request asks. Without a quorum, with a revoked host
 //     key or over a limit, the request stays pending.
 //   - The signer's only state is in the API server. A failover can log a second certificate for a request, and loses none.
@@ -39,8 +39,9 @@ const (
 	workerCount = 256
 	// maxCertificateAge is how long a certificate is kept for another write. The API server requires a NotBefore within 5 minutes.
 	maxCertificateAge = 2 * time.Minute
-	writeTimeout      = 30 * time.Second
+	callTimeout       = 30 * time.Second
 	maxMessageLength  = 1024
+	reasonNotGranted  = "NotGranted"
 )
 
 // A refusal is the final answer to a request that can get no certificate.
@@ -179,11 +180,14 @@ func (s *Signer) obtainCertificate(ctx context.Context, request *objects.Request
 		return nil, err
 	}
 	grant := s.Registry.GetGrant()
-	if err := cmp.Or(grant.CheckService(issue.Name.Service), grant.CheckIssuer(s.Issuer.GetKind())); err != nil {
+	if err := cmp.Or(grant.CheckService(issue.Name.Service), grant.CheckIssuer(s.Issuer.GetKind()), grant.CheckExtraNames(issue.ExtraNames, s.Registry.GetDomain())); err != nil {
 		if grant.ReadAt.Before(request.Pending.ReceivedAt) {
 			return nil, errGrantOutdated
 		}
-		return nil, refuseIf("NotGranted", err)
+		return nil, refuseIf(reasonNotGranted, err)
+	}
+	if err := s.checkNamespacePermits(ctx, request.Namespace, issue.ExtraNames); err != nil {
+		return nil, err
 	}
 	issue.AcceptsTerms, issue.UsesRSA = true, s.Issuer == objects.IssuerRSA
 	return s.kind.issueCertificate(ctx, s.Registry, request, issue)
@@ -198,7 +202,7 @@ func (s *Signer) writeStatus(ctx context.Context, request *objects.Request, know
 	target := new(metav1.PartialObjectMetadata) // The response then omits the certificate.
 	target.SetGroupVersionKind(s.Requests.Kind)
 	target.Namespace, target.Name = request.Namespace, request.Name
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	switch err = s.Client.Status().Patch(ctx, target, client.RawPatch(types.MergePatchType, patch)); {
 	case err == nil:

@@ -49,7 +49,7 @@ func decodeRequest(object any) *objects.Request {
 	return objects.Compact(complete).(*objects.Request)
 }
 
-// describeIssue returns "ignored", "pending", the refusal, or the name and the lifetime.
+// describeIssue returns "ignored", "pending", the refusal, or the name, the lifetime and the extra names.
 func describeIssue(t *testing.T, kind requestKind, request *objects.Request) string {
 	if request.Pending == nil {
 		return "ignored"
@@ -63,7 +63,7 @@ func describeIssue(t *testing.T, kind requestKind, request *objects.Request) str
 	if !bytes.Equal(issue.PublicKeyInfo, testutil.Must(x509.MarshalPKIXPublicKey(testKey.Public()))) {
 		t.Errorf("the Issue for %s has another key", issue.Name)
 	}
-	return fmt.Sprint(issue.Name, " ", issue.Lifetime)
+	return fmt.Sprint(issue.Name, " ", issue.Lifetime, " ", issue.ExtraNames)
 }
 
 func TestPodRequestOfVersion1(t *testing.T) {
@@ -80,6 +80,12 @@ func TestPodRequestOfVersion1(t *testing.T) {
 		},
 		"InvalidUnverifiedUserAnnotations": func(r *request, _ *objects.Pod) {
 			r.Spec.UnverifiedUserAnnotations = map[string]string{"septet.internal/service": "billing"}
+		},
+		"shop.retail/pod-uid 1h0m0s [shop.example.com 192.0.2.1]": func(r *request, _ *objects.Pod) {
+			r.Spec.UnverifiedUserAnnotations = map[string]string{objects.ExtraNamesKey: "Shop.example.com, 192.0.2.1\n"}
+		},
+		`InvalidUnverifiedUserAnnotations: extra name "*.example.com"`: func(r *request, _ *objects.Pod) {
+			r.Spec.UnverifiedUserAnnotations = map[string]string{objects.ExtraNamesKey: "*.example.com"}
 		},
 		"UnsupportedKeyType": func(r *request, _ *objects.Pod) {
 			r.Spec.StubPKCS10Request = testutil.Must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), weakKey))
@@ -144,7 +150,7 @@ func newCertManagerRequest(overrides map[string]any) *objects.Request {
 }
 
 func TestCertManagerRequest(t *testing.T) {
-	const accepted = "shop.retail/request-uid 0s"
+	const accepted = "shop.retail/request-uid 0s []"
 	listURIs := func(text string) []*url.URL { return []*url.URL{testutil.Must(url.Parse(text))} }
 	block, _ := pem.Decode(encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName}}))
 	block.Bytes[len(block.Bytes)-1] ^= 1
@@ -166,18 +172,36 @@ func TestCertManagerRequest(t *testing.T) {
 		{"request", []byte("text"), "not a CSR"},
 		{"request", make([]byte, 20_000), "the CSR has 20000 bytes"},
 		{"request", pem.EncodeToMemory(block), "does not prove possession"},
-		{"request", encodeCSR(x509.CertificateRequest{}), "the CSR has no name, expected NAME.retail.ns.example.test"},
+		{"request", encodeCSR(x509.CertificateRequest{}), "the CSR has no name of a service, expected NAME.retail.ns.example.test"},
 		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: ownName}}), accepted},
 		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/ns/retail/sa/shop")}), accepted},
 		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/svc/shop")}), "the URI"},
 		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{"shop.bank.ns.example.test"}}), "the DNS name"},
 		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName, "cart.retail.ns.example.test"}}), "the DNS name"},
 		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{"*.retail.ns.example.test"}}), "Failed: name"},
-		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName}, IPAddresses: []net.IP{{10, 0, 0, 1}}}), "the IP address"},
+		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName}, IPAddresses: []net.IP{{10, 0, 0, 1}}}), "0s [10.0.0.1]"},
+		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{"WWW.example.com", ownName, "www.example.com."}}), "shop.retail/request-uid 0s [www.example.com]"},
+		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: "a.example.com"}, DNSNames: []string{"a.example.com"}}), "no name of a service"},
+		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{ownName, "*.example.com"}}), "without a wildcard"},
 	} {
 		if actual := describeIssue(t, certManagerRequests{}, newCertManagerRequest(map[string]any{test.field: test.value})); !strings.Contains(actual, test.expected) {
 			t.Errorf("with another %s the result is %q, expected %q", test.field, actual, test.expected)
 		}
+	}
+}
+
+func TestNamespacePermitsOnlyTheExtraNamesOfItsAnnotation(t *testing.T) {
+	const annotation = "Shop.example.com, 192.0.2.0/28\n2001:db8::1"
+	for name, expected := range map[string]bool{
+		"shop.example.com": true, "www.shop.example.com": true, "192.0.2.15": true, "2001:db8::1": true,
+		"example.com": false, "workshop.example.com": false, "192.0.2.16": false, "2001:db8::2": false,
+	} {
+		if err := checkAnnotationPermits(annotation, []string{"shop.example.com", name}); (err == nil) != expected || checkAnnotationPermits("", []string{name}) == nil {
+			t.Errorf("%s gives error %v, expected it to be permitted: %t, and never without an annotation", name, err, expected)
+		}
+	}
+	if err := checkAnnotationPermits("*.example.com", []string{"a.example.com"}); err == nil || !strings.Contains(err.Error(), "neither a DNS suffix") {
+		t.Errorf("a wildcard gives error %v", err)
 	}
 }
 
