@@ -61,9 +61,8 @@ func (s *fakeServer) changeState(change func()) {
 }
 
 func TestStoreReportsTheChangesOfAnOutageWithinASecondOfItsEnd(t *testing.T) {
-	handlers := utilruntime.ErrorHandlers // They log each failure, and sleep by the real clock.
+	//nolint:reassign // The default handlers compare the bubble's clock with the real one, and then sleep for years.
 	utilruntime.ErrorHandlers = nil
-	defer func() { utilruntime.ErrorHandlers = handlers }()
 	synctest.Test(t, func(t *testing.T) {
 		server := &fakeServer{versions: map[string]string{"kept": "1", "changed": "2", "deleted": "3"}}
 		store := NewStore[Pod](corev1.SchemeGroupVersion.WithKind("Pod"), server)
