@@ -14,7 +14,11 @@ import (
 	"github.com/lomafreight/septet/internal/testing/history"
 )
 
-const jobService = "batch"
+const (
+	jobService = "batch"
+	// maxReleaseDelay is how long an endpoint may outlast `septet run`, by docs/run.md.
+	maxReleaseDelay = 5 * time.Second
+)
 
 // A job is a process of `septet run`, whose command has started.
 type job struct {
@@ -98,7 +102,11 @@ func (w *workloadRecorder) recordRun(ctx context.Context, i instance, kills bool
 	if err := j.stop(kills); err != nil && !kills {
 		w.writer.Append(&history.Event{Kind: history.KindFailure, Start: start, End: history.Now(), Text: "septet run: " + err.Error()})
 	}
-	w.recordAbsence(ctx, i, maxRequestDelay)
+	if w.datacenter == relayDatacenter {
+		w.recordAbsence(ctx, i, maxReleaseDelay+maxRequestDelay)
+	} else {
+		w.recordAbsence(ctx, i, maxReleaseDelay)
+	}
 }
 
 // recordAbsence records that the endpoint of i must be gone after delay.
