@@ -65,7 +65,7 @@ The exit status is 1 if a promise was violated. The directory is then kept.`,
 	flags.StringVar(&options.Directory, "dir", "", "new `directory` to keep the cluster and the records in (default: temporary)")
 	flags.DurationVar(&options.CertificateLifetime, "cert-lifetime", 20*time.Second, "certificate lifetime, which a cold restart outlasts")
 	flags.BoolVar(&hasNineReplicas, "nine", false, "run nine replicas in three sites instead of seven")
-	flags.BoolVar(&options.HasAgents, "agents", false, "also record the workloads of three agents, which the last three scenarios need")
+	flags.BoolVar(&options.HasAgents, "agents", false, "also record the workloads of three agents, which the last five scenarios need")
 	flags.Float64Var(&options.WriteRate, "writes-per-second", 30, "total rate of certificates and name changes")
 	return command
 }

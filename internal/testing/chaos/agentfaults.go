@@ -24,6 +24,8 @@ var agentScenarios = []scenario{
 	{"agent-restart", (*episode).runAgentRestart},
 	{"dead-host", (*episode).runDeadHost},
 	{"wrong-host-clocks", (*episode).runWrongHostClocks},
+	{"full-outage", (*episode).runFullOutage},
+	{"loss-behind-lying-relays", (*episode).runLossBehindLyingRelays},
 }
 
 // stopAgent kills or stops the agent, and starts it again once hold has returned. Its workloads' calls may fail meanwhile.
@@ -147,4 +149,45 @@ func (e *episode) runWrongHostClocks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// runFullOutage kills every replica, relay and agent until all certificates have expired, and starts them in a random order.
+func (e *episode) runFullOutage(ctx context.Context) error {
+	return e.runDegraded(ctx, func() error {
+		keepCount := len(e.repairs)
+		err := errors.Join(e.injectCrash(e.listRunning()...), e.injectRelayCrash(relayNames), e.checkRunning(agentNames))
+		for _, a := range e.agents {
+			e.addFault(a.start, "%s is killed", a.name)
+			e.getProcess(a.name).Kill()
+		}
+		outage := &history.Event{Kind: history.KindOutage, Start: history.Now()}
+		err = errors.Join(err, sleep(ctx, e.CertificateLifetime+time.Second))
+		e.appendInterval(outage)
+		starts := e.repairs[keepCount:]
+		e.random.Shuffle(len(starts), func(i, j int) { starts[i], starts[j] = starts[j], starts[i] })
+		for len(e.repairs) > keepCount {
+			err = errors.Join(err, e.repairFaults(len(e.repairs)-1), e.sleepUpTo(ctx, maxChurnTime))
+		}
+		startTime := time.Now()
+		for _, a := range e.agents {
+			err = errors.Join(err, a.waitUntilReady(ctx))
+		}
+		e.printProgress("  the agents are ready %.1f s after the last start", time.Since(startTime).Seconds())
+		return err
+	})
+}
+
+// runLossBehindLyingRelays lets the relays replay the dropped branch during and after a recovery. Their hosts' calls may fail, but get no wrong result.
+func (e *episode) runLossBehindLyingRelays(ctx context.Context) (err error) {
+	// The recovery repairs the faults of its own episode.
+	lies, start := newEpisode(e.runner, e.random, ""), history.Now()
+	err = errors.Join(lies.injectRelayLies([]string{"replay-replies", "replay-calls", "freeze-revocations"}), e.runRecoveryWithLoss(ctx), sleep(ctx, maxFaultTime), lies.repairFaults(0))
+	for _, a := range e.agents {
+		err = errors.Join(err, a.waitUntilReady(ctx))
+	}
+	err = errors.Join(err, sleep(ctx, reconnectTime))
+	for _, name := range relayedNames {
+		e.appendInterval(&history.Event{Kind: history.KindDegraded, Recorder: name, Start: start, Text: "lying relays prolong an outage"})
+	}
+	return err
 }

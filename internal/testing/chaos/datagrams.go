@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/testing/history"
@@ -59,7 +58,7 @@ func (r *runner) recordHeavyLoads(ctx context.Context) {
 			continue
 		}
 		r.appendInterval(&history.Event{Kind: history.KindHeavyLoad, Start: start})
-		for _, name := range slices.Concat(relayClientNames, agentNames[:len(agentNames)-1]) {
+		for _, name := range relayedNames {
 			r.writer.Append(&history.Event{Kind: history.KindDegraded, Recorder: name, Start: start, End: history.Now().Add(maxProbeInterval + reconnectTime), Text: "heavy load"})
 		}
 	}

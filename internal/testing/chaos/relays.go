@@ -104,17 +104,22 @@ func (e *episode) runLyingRelays(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		behaviours := strings.Join(combinations[index], ",")
-		for _, name := range relayNames {
-			path := e.Path(name, behaviourFile)
-			e.addFault(func() error { return errors.Join(e.checkRunning([]string{name}), os.Remove(path)) }, "%s has %s %s", name, behaviourFile, behaviours)
-			err = errors.Join(err, disk.WritePath(path, []byte(behaviours), 0o644))
-		}
-		if err := errors.Join(err, sleep(ctx, lieTime), e.checkRelaysHaveLied(combinations[index]), e.repairFaults(0)); err != nil {
+		if err := errors.Join(e.injectRelayLies(combinations[index]), sleep(ctx, lieTime), e.checkRelaysHaveLied(combinations[index]), e.repairFaults(0)); err != nil {
 			return err
 		}
 	}
 	return e.waitUntilRelaysAreUsed(ctx)
+}
+
+// injectRelayLies gives every relay the behaviours with names.
+func (e *episode) injectRelayLies(names []string) (err error) {
+	behaviours := strings.Join(names, ",")
+	for _, name := range relayNames {
+		path := e.Path(name, behaviourFile)
+		e.addFault(func() error { return errors.Join(e.checkRunning([]string{name}), os.Remove(path)) }, "%s has %s %s", name, behaviourFile, behaviours)
+		err = errors.Join(err, disk.WritePath(path, []byte(behaviours), 0o644))
+	}
+	return err
 }
 
 // checkRelaysHaveLied requires a lie of one of behaviours, since hosts may leave a relay at the first.

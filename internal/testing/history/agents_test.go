@@ -140,7 +140,9 @@ func TestTokenIsLoggedSignedAndAsRequested(t *testing.T) {
 		"has the signature":     func(c *checker, _ *Event) { c.Log[0] = signature },
 		"svc/web for other":     func(_ *checker, e *Event) { e.Audience = "other" },
 		"svc/other for db":      func(_ *checker, e *Event) { e.Service = "other" },
-		"valid from 10 to 20":   func(_ *checker, e *Event) { e.Start = 21e6 },
+		"valid from 10 to 20": func(c *checker, e *Event) {
+			e.Start, c.observations = 21e6, map[Kind][]*observation{KindOutage: {{Event: &Event{End: 30e6}}}}
+		},
 	} {
 		c := &checker{chain: &chain{genesis: genesis{domain: testDomain}}, Options: Options{Log: [][]byte{nil}}}
 		event := &Event{Start: 15e6, End: 15e6, Service: "web", Audience: "db", Text: input + "." + encodeText(signature), Data: fmt.Appendf(nil, `{"keys":[{"n":%q}]}`, encodeText(key.N.Bytes()))}

@@ -41,6 +41,8 @@ func (c *checker) verifyToken(o *observation, logged loggedIssuances) error {
 	}
 	modulus := []byte(e.rsa.modulus)
 	_, spiffeID := c.formatNames(o.Service)
+	// An outage excuses a refusal, and no expired token.
+	isNearClockStep := c.isExcused(o, 0) && slices.ContainsFunc(c.observations[KindClock], func(clock *observation) bool { return c.overlaps(o, clock) })
 	switch {
 	case rsa.VerifyPKCS1v15(&rsa.PublicKey{N: new(big.Int).SetBytes(modulus), E: rsaExponent}, crypto.SHA256, digest[:], signature) != nil:
 		return fmt.Errorf("JWT of entry %d is not signed by its key", e.index)
@@ -50,7 +52,7 @@ func (c *checker) verifyToken(o *observation, logged loggedIssuances) error {
 		return fmt.Errorf("entry %d has the signature of its JWT", e.index)
 	case claims.Sub != spiffeID || !slices.Equal(claims.Aud, []string{o.Audience}) || claims.Iss != e.rsa.name:
 		return fmt.Errorf("JWT has the claims %s, expected %s for %s from %s", payload, spiffeID, o.Audience, e.rsa.name)
-	case !c.isExcused(o, 0) && (claims.Exp < c.getClusterTime(o.Start).Unix() || claims.Iat > c.getClusterTime(o.End).Unix()):
+	case !isNearClockStep && (claims.Exp < c.getClusterTime(o.Start).Unix() || claims.Iat > c.getClusterTime(o.End).Unix()):
 		return fmt.Errorf("JWT of entry %d is valid from %d to %d", e.index, claims.Iat, claims.Exp)
 	}
 	return nil
