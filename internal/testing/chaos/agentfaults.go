@@ -15,6 +15,8 @@ import (
 const (
 	// A host that is silent for minMarkDelay is not marked down, and one that is silent for maxMarkDelay is.
 	minMarkDelay, maxMarkDelay = 15 * time.Second, 30 * time.Second
+	// claimGraceTime is how long a restarted agent keeps the endpoint of a job that has not returned, by docs/run.md.
+	claimGraceTime = 6 * time.Second
 	// hostClockError keeps the replicas' time after the start of the root's validity.
 	hostClockError = 7 * time.Hour
 )
@@ -38,7 +40,7 @@ func (e *episode) stopAgent(ctx context.Context, a *agentHost, kills bool, hold 
 	} else {
 		err = errors.Join(err, e.getProcess(a.name).Stop())
 	}
-	return errors.Join(err, hold(), e.repairFaults(keepCount), a.waitUntilReady(ctx), sleep(ctx, reconnectTime))
+	return errors.Join(err, hold(), e.repairFaults(keepCount), a.waitUntilReady(ctx), sleep(ctx, claimGraceTime+time.Second))
 }
 
 // runAgentRestart restarts each agent at once while two replicas lie. No endpoint of its configuration, of a job or of Consul's API may leave its service.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/testing/history"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -29,7 +30,17 @@ func (e *episode) runRootRotation(ctx context.Context) error {
 	*e = *newEpisode(e.runner, e.random, leader)
 	return errors.Join(drawElement(e.random, e.injectLies, e.injectLies, e.injectCrash, e.injectPause, e.injectIsolation)(e.targets[:2]...),
 		e.changeRoots(ctx, &schema.ActivateRoot{Root: e.activeRoot}, "the new root is activated"), e.sleepUpTo(ctx, maxChurnTime),
-		e.changeRoots(ctx, &schema.RetireRoot{Root: oldRoot}, "the old root is retired"), e.holdFaults(ctx), e.waitForRoot(ctx, oldRoot, schema.RootRetired))
+		e.retireRoot(ctx, oldRoot), e.holdFaults(ctx), e.waitForRoot(ctx, oldRoot, schema.RootRetired))
+}
+
+// retireRoot ends the certificates of a root early, so an agent's are unusable until it has learnt that and has renewed them.
+func (e *episode) retireRoot(ctx context.Context, id schema.RootID) error {
+	start := history.Now()
+	err := e.changeRoots(ctx, &schema.RetireRoot{Root: id}, "the old root is retired")
+	for _, a := range e.agents {
+		e.writer.Append(&history.Event{Kind: history.KindDegraded, Recorder: a.name, Start: start, End: history.Now().Add(reconnectTime), Text: "its root is retired"})
+	}
+	return err
 }
 
 // changeRoots accepts the refusal of a step that the rotation has already taken by itself.
