@@ -70,6 +70,15 @@ type StormResult struct {
 
 // Run fails on a violation, or unless every request gets its certificate.
 func (s Storm) Run() (*StormResult, error) {
+	c, hosts, err := s.startCluster()
+	if err != nil {
+		return nil, err
+	}
+	return s.measureRequests(c, hosts)
+}
+
+// startCluster returns a cluster with connected hosts, whose faults begin after warmUpDuration and FaultDelay.
+func (s Storm) startCluster() (*Cluster, []*Client, error) {
 	c := New(Options{Seed: s.Seed, Sites: s.Sites, Log: s.Log})
 	c.HasBadlySignedRequests = true
 	c.Network.MinDelay, c.Network.MaxDelay, c.Network.SiteDelay = stormMinDelay, stormMaxDelay, cmp.Or(s.SiteDelay, stormSiteDelay)
@@ -77,17 +86,17 @@ func (s Storm) Run() (*StormResult, error) {
 		replica.Start()
 	}
 	if err := c.WaitUntilServing(time.Minute, c.Replicas...); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if s.RelaysPerSite > 0 {
 		if _, err := c.StartRelays(slices.Repeat(slices.Compact(slices.Sorted(slices.Values(s.Sites))), s.RelaysPerSite)...); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	keyCount := min(s.HostCount, max(minKeyCount, (s.RequestsPerSecond+s.ChangesPerSecond)/3))
 	enrolled, err := c.enrollHosts(keyCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	hosts := make([]*Client, s.HostCount)
 	for i := range hosts {
@@ -95,7 +104,7 @@ func (s Storm) Run() (*StormResult, error) {
 	}
 	// Charging all handshakes at once would lengthen the leader's deadline for seconds.
 	if err := c.RunFor((helloFlightCount + 3) * (c.Network.SiteDelay + stormMaxDelay)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c.CoreCount = stormCoreCount
 	for _, replica := range c.Replicas {
@@ -110,7 +119,7 @@ func (s Storm) Run() (*StormResult, error) {
 			enrolled[keyCount+i].startFlooding(behaviour)
 		}
 	})
-	return s.measureRequests(c, hosts)
+	return c, hosts, nil
 }
 
 // enrollHosts returns count hosts with the default quotas, which take turns among the sites.
