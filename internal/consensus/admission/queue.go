@@ -130,7 +130,7 @@ func (q *Queue[T]) PushAt(value T, account Account, priority schema.Priority, de
 	q.eventCount++
 	owner := q.accounts[account]
 	if owner == nil {
-		owner = &accountQueue[T]{queue: q, account: account, limit: initialAccountLimit, lastTurn: q.eventCount}
+		owner = &accountQueue[T]{queue: q, account: account, limit: q.getInitialLimit(), lastTurn: q.eventCount}
 		for order := range owner.ranks {
 			owner.ranks[order] = accountRank[T]{accountQueue: owner}
 		}

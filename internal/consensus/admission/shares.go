@@ -12,7 +12,18 @@ import (
 const (
 	minRelayLimit, initialRelayLimit = 32, 64
 	relaySpareCapacity               = minRelayLimit / 2
+	// A new account gets 1/newAccountDivisor of its relay's limit, up to the relaySpareCapacity that it has at an idle relay.
+	// Otherwise most of a relay's requests would wait for the first few of their host. See journal/burst-windows.md.
+	newAccountDivisor = 32
 )
+
+// getInitialLimit returns the limit of a new account.
+func (q *Queue[T]) getInitialLimit() int {
+	if q.relay == "" {
+		return initialAccountLimit
+	}
+	return min(max(q.relayLimit/newAccountDivisor, initialAccountLimit), relaySpareCapacity)
+}
 
 // A Payer is an account, within the share of a relay unless Relay is empty.
 type Payer struct{ Relay, Account Account }

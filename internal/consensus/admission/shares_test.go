@@ -47,3 +47,34 @@ func TestAbandonedValueMakesTheNewestGoFirstForAWhile(t *testing.T) {
 		t.Errorf("values left in the order %v, expected %v", order, expected)
 	}
 }
+
+func TestNewAccountOfAProvenRelayStartsWithAWholeTurn(t *testing.T) {
+	var queue SharedQueue[int]
+	countStarted := func(account Account) (count int) {
+		for range 2 * relaySpareCapacity {
+			queue.Push(0, Payer{"relay", account}, schema.PriorityService, 0, 0)
+		}
+		for queue.Pop() != nil {
+			count++
+		}
+		return count
+	}
+	releaseTickets := func(count int, isUseful bool) {
+		for range count {
+			queue.Push(0, Payer{"relay", "other"}, schema.PriorityService, 0, 0)
+			queue.Pop().Release(isUseful)
+		}
+	}
+	countStarted("first") // It uses the spare capacity.
+	if count := countStarted("early"); count != initialAccountLimit {
+		t.Errorf("a new relay's account has %d values in flight, expected %d", count, initialAccountLimit)
+	}
+	releaseTickets(1000, true)
+	if count := countStarted("late"); count != relaySpareCapacity {
+		t.Errorf("a proven relay's account has %d values in flight, expected %d", count, relaySpareCapacity)
+	}
+	releaseTickets(980, false)
+	if count := countStarted("after waste"); count != initialAccountLimit {
+		t.Errorf("a wasteful relay's account has %d values in flight, expected %d", count, initialAccountLimit)
+	}
+}
