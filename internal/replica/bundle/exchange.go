@@ -27,7 +27,6 @@ const (
 	maxAcknowledgements = schema.MaxMembers * maxStoredBytes / minStoredBytes
 	// acknowledgementMargin covers jitter, and the members that are slower than a quorum.
 	acknowledgementMargin = 10 * time.Millisecond
-	leaderChangeDuration  = 500 * time.Millisecond
 	sliceHeaderBytes      = 24
 )
 
@@ -41,8 +40,8 @@ type Config struct {
 	}
 	// GetRoundTrip returns the time within which a quorum answers.
 	GetRoundTrip func() time.Duration
-	// OnProposable takes each bundle that names this member as its leader, once all members hold it
-	// or a little over a round trip has passed. Its requests are not verified.
+	// OnProposable takes each bundle that names this member as its leader, once a quorum and all members that are not
+	// silent hold it, or a little over a round trip has passed. Its requests are not verified.
 	OnProposable func(origin schema.MemberID, digest schema.Hash, requests [][]byte)
 }
 
@@ -52,8 +51,9 @@ type Exchange struct {
 	stored       expiringMap[schema.Hash, [][]byte]
 	acknowledged expiringMap[acknowledgement, struct{}]
 	// pending holds the calls of OnProposable that wait for acknowledgements, by the digest of their bundle.
-	pending             map[schema.Hash][]func()
-	quorumSufficesUntil time.Duration
+	pending map[schema.Hash][]func()
+	// silent holds the members for which no bundle waits, until their next acknowledgement.
+	silent map[schema.MemberID]bool
 }
 
 type acknowledgement struct {
@@ -63,7 +63,7 @@ type acknowledgement struct {
 
 // Init must precede all other calls.
 func (e *Exchange) Init(config Config) {
-	e.Config, e.pending = config, map[schema.Hash][]func(){}
+	e.Config, e.pending, e.silent = config, map[schema.Hash][]func(){}, map[schema.MemberID]bool{}
 	e.stored = newExpiringMap[schema.Hash, [][]byte](e.Scheduler, retention, maxStoredBytes)
 	e.acknowledged = newExpiringMap[acknowledgement, struct{}](e.Scheduler, retention/2, maxAcknowledgements)
 }
@@ -91,7 +91,7 @@ func (e *Exchange) ReceiveBundle(origin schema.MemberID, bundle *peermsg.Bundle)
 	case bundle.Leader == self && isStored:
 		e.pending[digest] = append(e.pending[digest], propose)
 		// The last member answers later than a quorum does, by more on a longer path.
-		e.Scheduler.After(e.GetRoundTrip()*5/4+acknowledgementMargin, func() { e.releasePending(digest) })
+		e.Scheduler.After(e.GetRoundTrip()*5/4+acknowledgementMargin, func() { e.expirePending(digest) })
 		e.ReceiveAcknowledgement(self, digest)
 	case bundle.Leader == self:
 		propose()
@@ -108,21 +108,38 @@ func measureStoredBytes(bundle *peermsg.Bundle) (byteCount int) {
 // ReceiveAcknowledgement records that holder has stored a bundle, which need not have arrived here yet.
 func (e *Exchange) ReceiveAcknowledgement(holder schema.MemberID, digest schema.Hash) {
 	e.acknowledged.setValue(acknowledgement{holder, digest}, struct{}{}, holder, 1)
+	delete(e.silent, holder)
 	membership, holderCount := e.GetChain().Latest(), 0
 	for _, member := range membership.Members {
 		if e.isHolder(member.ID, digest) {
 			holderCount++
+		} else if !e.silent[member.ID] {
+			return
 		}
 	}
-	if holderCount == len(membership.Members) || holderCount >= membership.Quorum() && e.Scheduler.Now() < e.quorumSufficesUntil {
+	if holderCount >= membership.Quorum() {
 		e.releasePending(digest)
 	}
 }
 
-// ObserveLeaderChange lets a quorum's acknowledgements suffice for a while. The replaced leaders probably send none,
-// and the next bundles hold the requests that have waited for them.
+// ObserveLeaderChange presumes every member silent. The replaced leaders probably are, and the next bundles hold
+// the requests that have waited for them.
 func (e *Exchange) ObserveLeaderChange() {
-	e.quorumSufficesUntil = e.Scheduler.Now() + leaderChangeDuration
+	for _, member := range e.GetChain().Latest().Members {
+		e.silent[member.ID] = true
+	}
+}
+
+func (e *Exchange) expirePending(digest schema.Hash) {
+	if e.pending[digest] == nil {
+		return
+	}
+	for _, member := range e.GetChain().Latest().Members {
+		if !e.isHolder(member.ID, digest) {
+			e.silent[member.ID] = true
+		}
+	}
+	e.releasePending(digest)
 }
 
 func (e *Exchange) isHolder(member schema.MemberID, digest schema.Hash) bool {

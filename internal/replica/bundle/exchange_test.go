@@ -69,20 +69,30 @@ func TestBundleIsProposableOnceAfterAllAcknowledgementsOrATimeout(t *testing.T) 
 	requireCount(2)
 }
 
-func TestQuorumOfAcknowledgementsSufficesAfterALeaderChange(t *testing.T) {
-	m := newMember(t)
-	m.ObserveLeaderChange()
-	for label := range 2 {
-		bundle := newBundle(1, label, 3)
+func TestBundleWaitsForNoSilentMember(t *testing.T) {
+	m, label := newMember(t), 0
+	expectProposable := func(expected bool, holders ...schema.MemberID) {
+		t.Helper()
+		label++
+		bundle, previousCount := newBundle(1, label, 3), m.proposableCount
 		m.ReceiveBundle(2, bundle)
-		for _, holder := range []schema.MemberID{2, 3, 4, 5} {
+		for _, holder := range holders {
 			m.ReceiveAcknowledgement(holder, bundle.HashRequests())
 		}
-		if m.proposableCount != 1 {
-			t.Fatalf("%d of %d bundles are proposable, expected only the first", m.proposableCount, label+1)
+		if isProposable := m.proposableCount > previousCount; isProposable != expected {
+			t.Fatalf("bundle %d with the holders %v is proposable: %v, expected %v", label, holders, isProposable, expected)
 		}
-		m.replica.Clock.RunFor(leaderChangeDuration)
+		m.replica.Clock.RunFor(2 * roundTrip)
 	}
+	expectProposable(false, 2, 3, 4, 5)
+	expectProposable(true, 2, 3, 4, 5)
+	expectProposable(true, 2, 3, 4, 5, 6)
+	expectProposable(false, 2, 3, 4, 5) // 6 has acknowledged again
+	expectProposable(true, 2, 3, 4, 5, 6, 7)
+	m.ObserveLeaderChange()
+	expectProposable(true, 2, 3, 4, 5)
+	m.ObserveLeaderChange()
+	expectProposable(false, 2, 3, 4) // no quorum
 }
 
 func TestFloodOfBundlesEvictsNoneAndTakesOnlyItsOriginsShare(t *testing.T) {
