@@ -17,14 +17,14 @@ func TestBulkAccountsAreThrottledOnlyWhileOutnumbered(t *testing.T) {
 		for range 20 {
 			now += 200 * time.Millisecond
 			queue.TrackInteractiveAccounts(now, 0)
-			for index := 0; queue.Len() < 2*WindowRequests; index++ {
+			for index := 0; queue.Len() < MaxWindowCost; index++ {
 				queue.Push(true, Account(fmt.Sprint("bulk ", index%bulkCount)), schema.PriorityService, now)
 			}
 			for index := range interactiveCount {
 				queue.Push(false, Account(fmt.Sprint("interactive ", index)), schema.PriorityService, now)
 			}
 			var inFlight []*Ticket[bool]
-			for range WindowRequests {
+			for range MaxWindowCost / 2 {
 				ticket := queue.Pop()
 				if ticket != nil {
 					inFlight = append(inFlight, ticket)
@@ -42,7 +42,7 @@ func TestBulkAccountsAreThrottledOnlyWhileOutnumbered(t *testing.T) {
 		if interactiveCount > bulkCount && (count > spareCapacity || queue.CountThrottled() != queue.Len()) {
 			t.Errorf("%d bulk values are in flight and %d of %d throttled, expected at most %d and all", count, queue.CountThrottled(), queue.Len(), spareCapacity)
 		}
-		if interactiveCount <= bulkCount && count+interactiveCount != WindowRequests {
+		if interactiveCount <= bulkCount && count+interactiveCount != MaxWindowCost/2 {
 			t.Errorf("%d bulk values are in flight beside %d interactive accounts, expected a full window", count, interactiveCount)
 		}
 	}

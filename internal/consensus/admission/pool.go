@@ -7,18 +7,20 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// The window of an entry replica: how much it may have forwarded that is not yet executed.
+// These are in units of MeasureCost.
 const (
-	WindowRequests = 2048
-	WindowBytes    = 1 << 20
-	// MaxSenderCost is the most that a window can cost, in units of MeasureCost.
-	MaxSenderCost = WindowRequests + WindowBytes/bytesPerUnit
+	// MaxWindowCost bounds what an entry replica has forwarded and not executed. It allows 8,000 requests a second if each takes 0.5 s.
+	MaxWindowCost = 4096
+	// MaxSenderCost also covers a leader that executes later than the sender.
+	MaxSenderCost = MaxWindowCost * 3 / 2
+	// maxUrgentCost is far more than the requests that one member watches.
+	maxUrgentCost = MaxWindowCost / 2
 )
 
 // A Pool holds verified requests at the leader, from their arrival until their slot has executed.
 // It proposes each once, however many members send it.
 //
-// Each sender has two lanes, each bounded by MaxSenderCost. The urgent one carries the requests that
+// Each sender has a lane of MaxSenderCost, and one of maxUrgentCost for the requests that
 // all members watch. The zero value is ready to use.
 type Pool struct {
 	urgent, normal lane
@@ -52,12 +54,12 @@ type window struct {
 // Add queues and retains a request, and reports whether it did. It does not if the request is already
 // proposed or in the sender's window, or if that window is full.
 func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, isUrgent bool) bool {
-	selected := &p.normal
+	selected, maxCost := &p.normal, MaxSenderCost
 	if isUrgent {
-		selected = &p.urgent
+		selected, maxCost = &p.urgent, maxUrgentCost
 	}
 	w := selected.getWindow(sender)
-	if w.cost >= MaxSenderCost {
+	if w.cost >= maxCost {
 		return false
 	}
 	entry := p.getEntry(digest)

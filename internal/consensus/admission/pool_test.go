@@ -30,7 +30,7 @@ func expectBatch(t *testing.T, pool *Pool, maxRequests, maxBytes int, expected s
 
 func TestPoolServesSendersInTurnAndUrgentRequestsFirst(t *testing.T) {
 	var pool Pool
-	addBacklog(&pool, 1, 3*WindowRequests)
+	addBacklog(&pool, 1, 2*MaxSenderCost)
 	if pool.Len() != MaxSenderCost {
 		t.Fatalf("pool holds %d requests of one sender, expected %d", pool.Len(), MaxSenderCost)
 	}
@@ -72,7 +72,7 @@ func TestPoolDoesNotDelayARequestBehindAnotherSendersCopy(t *testing.T) {
 func TestPoolCountsProposedRequestsAgainstTheirSender(t *testing.T) {
 	var pool Pool
 	addBacklog(&pool, 1, MaxSenderCost)
-	pool.TakeBatch(MaxSenderCost, WindowBytes)
+	pool.TakeBatch(MaxSenderCost, 1<<20)
 	pool.AssignSlot(1)
 	if addRequest(&pool, 1, "a", false) || !addRequest(&pool, 1, "u", true) {
 		t.Error("expected a full normal lane, and room in the urgent one")
@@ -93,7 +93,7 @@ func TestPoolOmitsTheRequestsOfACarriedOverBatch(t *testing.T) {
 	if addRequest(&pool, 2, "b", false) || pool.Len() != MaxSenderCost-1 || pool.FindSender(digests[0]) != 0 {
 		t.Errorf("%d requests wait, expected %d and no sender of a marked one", pool.Len(), MaxSenderCost-1)
 	}
-	expectBatch(t, &pool, 2*MaxSenderCost, WindowBytes, strings.Repeat("-", MaxSenderCost-1))
+	expectBatch(t, &pool, 2*MaxSenderCost, 1<<20, strings.Repeat("-", MaxSenderCost-1))
 	pool.AssignSlot(6)
 	pool.ForgetProposed(6)
 	addBacklog(&pool, 1, 2*MaxSenderCost)

@@ -21,7 +21,7 @@ import (
 // An account's limit is how many of its values may be in flight. Each useful one raises it by limitStep,
 // which triples it in a round trip, and each wasted one lowers it as much. See journal/host-isolation.md.
 const (
-	minAccountLimit, initialAccountLimit, maxAccountLimit = 1, 4, 2 * WindowRequests
+	minAccountLimit, initialAccountLimit, maxAccountLimit = 1, 4, MaxWindowCost
 	limitStep                                             = 2
 	// While fewer than spareCapacity values are in flight in all, the limits do not apply.
 	spareCapacity = 32

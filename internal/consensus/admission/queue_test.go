@@ -86,8 +86,8 @@ func TestWasteShrinksOnlyItsOwnAccountLimit(t *testing.T) {
 			t.Fatalf("wasteful account had %d values in flight, expected at most %d", counts["wasteful"], spareCapacity)
 		}
 	}
-	if counts["useful"] < WindowRequests/2 || counts["wasteful"] != minAccountLimit {
-		t.Errorf("values in flight in the eighth round are %v, expected at least %d useful and %d wasteful", counts, WindowRequests/2, minAccountLimit)
+	if counts["useful"] < MaxWindowCost/4 || counts["wasteful"] != minAccountLimit {
+		t.Errorf("values in flight in the eighth round are %v, expected at least %d useful and %d wasteful", counts, MaxWindowCost/4, minAccountLimit)
 	}
 }
 

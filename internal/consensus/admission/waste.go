@@ -13,14 +13,14 @@ import (
 const (
 	// A sender that exceeds this rate and burst of waste is throttled for throttleDuration. The burst
 	// covers a window that is forwarded again after a view change.
-	wasteRate, wasteBurst = 500, 3 * WindowRequests
+	wasteRate, wasteBurst = 500, MaxSenderCost
 	throttleDuration      = time.Minute
 	// The throttle is above wasteRate, so a sender that goes on wasting stays throttled.
 	throttledRate, throttledBurst = 600, 256
 
 	// A correct leader passes on less than this of each member's waste: the sender's own allowance, and
 	// what its two lanes and its queue for verification held when it was throttled.
-	leaderWasteRate, leaderWasteBurst = 2 * wasteRate, wasteBurst + 4*MaxSenderCost
+	leaderWasteRate, leaderWasteBurst = 2 * wasteRate, wasteBurst + MaxSenderCost + maxUrgentCost + 2*MaxWindowCost
 
 	bytesPerUnit = 512
 )

@@ -15,7 +15,7 @@ func TestCorrectLeaderNeverExceedsItsAllowance(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20 {
 		var meter WasteMeter
-		period, burst := 100*time.Millisecond<<random.IntN(11), 3*MaxSenderCost>>random.IntN(8)
+		period, burst := 100*time.Millisecond<<random.IntN(11), (MaxSenderCost+maxUrgentCost+MaxWindowCost)>>random.IntN(8)
 		for now := time.Duration(0); now < 20*period; now += period {
 			for sender := range schema.MemberID(memberCount) {
 				waste := 0
@@ -80,13 +80,13 @@ func TestLeaderThatExceedsWhatItsSendersMayWasteIsNoticed(t *testing.T) {
 func TestLeaderThatPadsItsBatchesExceedsItsAllowance(t *testing.T) {
 	var meter WasteMeter
 	now := time.Duration(0)
-	for ; !meter.ChargeLeader(now, WindowRequests, 7); now += 10 * time.Millisecond {
+	for ; !meter.ChargeLeader(now, MaxWindowCost/2, 7); now += 10 * time.Millisecond {
 		if now > time.Second {
 			t.Fatal("the leader is within its allowance after 100 padded batches")
 		}
 	}
 	meter.ObserveLeaderChange()
-	if meter.ChargeLeader(now, WindowRequests, 7) {
+	if meter.ChargeLeader(now, MaxWindowCost/2, 7) {
 		t.Error("a new leader inherited the old leader's waste")
 	}
 }

@@ -11,7 +11,7 @@ const (
 	// queueingTime is how much of the cluster's work the rest of a window holds, beyond the network's delay.
 	queueingTime = 500 * time.Millisecond
 	// maxUnansweredRequests lets as many await their signatures as await execution.
-	maxUnansweredRequests = 2 * WindowRequests
+	maxUnansweredRequests = 2 * MaxWindowCost
 )
 
 // A WindowLimit sizes an entry replica's window by the rate of its answers. More would only wait where priorities no

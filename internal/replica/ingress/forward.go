@@ -30,7 +30,9 @@ func (f *Frontend) sendToLeader(submissions []*submission, isWatched bool) {
 	for j, s := range submissions {
 		requests[j], s.sentAt = &s.Request, f.Scheduler.Now()
 	}
-	f.Proposer.ForwardRequests(requests, isWatched)
+	for chunk := range slices.Chunk(requests, peermsg.MaxForwardedRequests) {
+		f.Proposer.ForwardRequests(chunk, isWatched)
+	}
 	if isWatched {
 		for chunk := range slices.Chunk(requests, peermsg.MaxWatchedPerPeer) {
 			f.Peers.BroadcastDeferred(&peermsg.Watch{Slot: f.Executor.GetSlot(), Requests: ordering.ListEncodings(chunk)})

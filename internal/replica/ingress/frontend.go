@@ -90,9 +90,9 @@ type Frontend struct {
 	forwarded, control []*submission
 	// The last unsentCount of forwarded have yet to be sent.
 	unsentCount int
-	// checkingCount requests have left the queue for their checks. They count toward the window, as do their checkingBytes.
-	checkingCount, checkingBytes int
-	unexecutedBytes              int
+	// checkingCount requests have left the queue for their checks. They count toward the window, as do their checkingCost.
+	checkingCount, checkingCost int
+	unexecutedCost              int
 	// The window also covers executed requests until they are answered, so signing has no backlog.
 	windowRequests int
 	windowLimit    admission.WindowLimit

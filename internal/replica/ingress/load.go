@@ -17,6 +17,8 @@ const (
 	roundTripsPerRequest   = 3
 	// A backlog takes about twice as many round trips, for its bundles and for the second round of its signatures.
 	backlogNetworkFactor = 2
+	// A bundle is executed within roundTripsToExecution, also if a member does not acknowledge it.
+	roundTripsToExecution = 4
 	// Beside many accounts with few requests, those with backlogs share this fraction of that rate.
 	bulkTransitDivisor = 2
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
@@ -31,6 +33,13 @@ const (
 // countInTransit returns how many requests distance keeps in progress at lightRequestsPerSecond.
 func (f *Frontend) countInTransit() int {
 	return int(f.getNetworkTime() * lightRequestsPerSecond / time.Second)
+}
+
+// countUnexecutedInTransit returns how many requests distance keeps from their execution, at the rate of this replica's answers.
+// They wait in no queue, so they delay no control operation. See journal/burst-windows.md.
+func (f *Frontend) countUnexecutedInTransit() int {
+	transitTime := roundTripsToExecution * min(f.GetRoundTrip(), maxCountedRoundTrip)
+	return max(f.countInTransit(), int(f.windowLimit.GetAnswerRate()*transitTime.Seconds()))
 }
 
 // getNetworkTime returns the part of a request's latency that is due to distance.

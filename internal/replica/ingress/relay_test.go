@@ -160,7 +160,7 @@ func TestRequestBehindABacklogIsCheckedOnlyWhenItLeavesTheQueue(t *testing.T) {
 	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) // Hosts with one request use the reserve.
 	f.frontend.fillWindow()
 	f.Clock.RunFor(time.Millisecond)
-	if len(f.forwarded) != 2 || len(f.replies) != 1 || f.frontend.checkingCount+f.frontend.checkingBytes != 0 {
+	if len(f.forwarded) != 2 || len(f.replies) != 1 || f.frontend.checkingCount+f.frontend.checkingCost != 0 {
 		t.Errorf("%d requests were forwarded and %d refused, expected 2 and 1", len(f.forwarded), len(f.replies))
 	}
 }

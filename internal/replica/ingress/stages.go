@@ -36,7 +36,7 @@ func (d *StageDurations) addRequest(arrivedAt time.Duration, stageEnds *StageDur
 // These name what keeps queued requests out of the window, unless the queue is empty.
 const (
 	limitedByUnexecuted = "unexecuted_limit"
-	limitedByBytes      = "byte_limit"
+	limitedByCost       = "cost_limit"
 	limitedByUnanswered = "unanswered_limit"
 	limitedByAccounts   = "account_limit"
 )

@@ -21,6 +21,8 @@ const maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
 // An account with few requests may exceed the window by interactiveReserve, so that it does not wait for the next answers.
 const interactiveReserve = 16
 
+func (s *submission) getCost() int { return admission.MeasureCost(len(s.Encoded)) }
+
 // fillWindow fills the windows from the queues.
 func (f *Frontend) fillWindow() {
 	for len(f.control) < maxControlInFlight {
@@ -31,8 +33,8 @@ func (f *Frontend) fillWindow() {
 		f.moveToWindow(s)
 	}
 	var unchecked []*submission
-	maxUnexecuted, windowLimit := min(f.computeMaxUnexecuted(f.countLoad())+f.countInTransit(), admission.WindowRequests), f.windowLimit.Get(f.Scheduler.Now())
-	for f.unexecutedBytes+f.checkingBytes < admission.WindowBytes && len(f.forwarded)+f.checkingCount < maxUnexecuted {
+	maxUnexecuted, windowLimit := f.computeMaxUnexecuted(f.countLoad())+f.countUnexecutedInTransit(), f.windowLimit.Get(f.Scheduler.Now())
+	for f.unexecutedCost+f.checkingCost < admission.MaxWindowCost && len(f.forwarded)+f.checkingCount < maxUnexecuted {
 		s := f.popForWindow(windowLimit - f.windowRequests - f.checkingCount)
 		if s == nil {
 			break
@@ -40,7 +42,7 @@ func (f *Frontend) fillWindow() {
 		if s.admitted {
 			f.moveToWindow(s)
 		} else {
-			unchecked, f.checkingCount, f.checkingBytes = append(unchecked, s), f.checkingCount+1, f.checkingBytes+len(s.Encoded)
+			unchecked, f.checkingCount, f.checkingCost = append(unchecked, s), f.checkingCount+1, f.checkingCost+s.getCost()
 		}
 	}
 	limit := limitedByAccounts
@@ -49,8 +51,8 @@ func (f *Frontend) fillWindow() {
 		limit = statetimer.Idle
 	case len(f.forwarded)+f.checkingCount >= maxUnexecuted:
 		limit = limitedByUnexecuted
-	case f.unexecutedBytes+f.checkingBytes >= admission.WindowBytes:
-		limit = limitedByBytes
+	case f.unexecutedCost+f.checkingCost >= admission.MaxWindowCost:
+		limit = limitedByCost
 	case f.windowRequests+f.checkingCount >= windowLimit:
 		limit = limitedByUnanswered
 	}
@@ -58,7 +60,7 @@ func (f *Frontend) fillWindow() {
 	for chunk := range slices.Chunk(unchecked, ordering.VerificationChunk) {
 		f.checkSubmissions(chunk, func() {
 			for _, s := range chunk {
-				f.checkingCount, f.checkingBytes = f.checkingCount-1, f.checkingBytes-len(s.Encoded)
+				f.checkingCount, f.checkingCost = f.checkingCount-1, f.checkingCost-s.getCost()
 			}
 		})
 	}
@@ -101,10 +103,10 @@ func (f *Frontend) moveToWindow(s *submission) {
 		s.isReplay = !f.completion.isFailover(s, index)
 		f.completion.addExecuted(s, index)
 	case s.IsControl():
-		f.control, f.unexecutedBytes = append(f.control, s), f.unexecutedBytes+len(s.Encoded)
+		f.control, f.unexecutedCost = append(f.control, s), f.unexecutedCost+s.getCost()
 		f.sendToLeader([]*submission{s}, true)
 	default:
-		f.forwarded, f.unexecutedBytes = append(f.forwarded, s), f.unexecutedBytes+len(s.Encoded)
+		f.forwarded, f.unexecutedCost = append(f.forwarded, s), f.unexecutedCost+s.getCost()
 		f.unsentCount++ // Each caller ends with fillWindow.
 	}
 }
@@ -194,7 +196,7 @@ func (f *Frontend) removeExecuted() {
 	releaseIfExecuted := func(s *submission) bool {
 		isExecuted := s.executed || !s.inWindow
 		if isExecuted {
-			f.unexecutedBytes -= len(s.Encoded)
+			f.unexecutedCost -= s.getCost()
 		}
 		return isExecuted
 	}

@@ -15,7 +15,7 @@ const (
 	// Each sender has up to maxVerificationJobs jobs, of VerificationChunk/2 requests each.
 	maxVerificationJobs = 8
 	// cacheGenerationCost, in units of admission.MeasureCost, covers what correct members have in a leader's pool.
-	cacheGenerationCost = 4 * admission.WindowRequests
+	cacheGenerationCost = 2 * admission.MaxWindowCost
 	// decidedSender stands for the sender of a batch that must be executed whatever it holds.
 	decidedSender schema.MemberID = 0
 )
@@ -70,7 +70,7 @@ func (v *verifier) getQueue(sender schema.MemberID) *verificationQueue {
 // hasCapacity reports whether sender is not rejected, and has less waiting than a correct member can.
 func (v *verifier) hasCapacity(sender schema.MemberID) bool {
 	queue := v.getQueue(sender)
-	return v.scheduler.Now() >= queue.rejectedUntil && queue.cost < admission.MaxSenderCost
+	return v.scheduler.Now() >= queue.rejectedUntil && queue.cost < admission.MaxWindowCost
 }
 
 // verifyRequests sets the verified field of requests, which must not be empty, and calls done later.

@@ -8,7 +8,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -23,13 +22,13 @@ type Bundle struct {
 const (
 	// maxBundleExpansion bounds the work that a received byte can cause. A sender pads a bundle that compresses better.
 	maxBundleExpansion = 3
-	maxBundleLength    = admission.WindowRequests * schema.MaxRequestLength
+	maxBundleLength    = MaxForwardedRequests * schema.MaxRequestLength
 )
 
 type requestList [][]byte
 
 func (l *requestList) Wire(c *wire.Codec) {
-	wire.ByteStrings(c, (*[][]byte)(l), admission.WindowRequests, schema.MaxRequestLength)
+	wire.ByteStrings(c, (*[][]byte)(l), MaxForwardedRequests, schema.MaxRequestLength)
 }
 
 // Wire implements wire.Message, with Requests as a Snappy block. That is not canonical, so nothing hashes it.

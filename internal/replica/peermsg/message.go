@@ -6,7 +6,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/net/health"
@@ -149,6 +148,9 @@ func (m *Cosign) Wire(c *wire.Codec) {
 	m.Signature.Wire(c)
 }
 
+// MaxForwardedRequests bounds those of one Forward or Bundle.
+const MaxForwardedRequests = 2048
+
 // Forward gives requests to the leader.
 type Forward struct {
 	Urgent bool
@@ -161,7 +163,7 @@ type Forward struct {
 func (m *Forward) Wire(c *wire.Codec) {
 	c.Bool(&m.Urgent)
 	wire.Uint64(c, &m.Slot)
-	wire.ByteStrings(c, &m.Requests, admission.WindowRequests, schema.MaxRequestLength)
+	wire.ByteStrings(c, &m.Requests, MaxForwardedRequests, schema.MaxRequestLength)
 }
 
 // Watch asks every member to forward requests to the leader and to time it.

@@ -2,7 +2,6 @@ package liar
 
 import (
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
 	"github.com/lomafreight/septet/internal/log/ledger"
@@ -53,7 +52,7 @@ func (l *Liar) floodPeers() bool {
 
 // getInvalidRequests returns a full window of distinct requests that no state accepts.
 func (l *Liar) getInvalidRequests() [][]byte {
-	for len(l.memory.invalid) < admission.WindowRequests {
+	for len(l.memory.invalid) < peermsg.MaxForwardedRequests {
 		encoded := l.drawBytes(8)
 		if !l.plan.HasMalformedRequests {
 			// The signature is that of another message, so only its full check fails.
