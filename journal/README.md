@@ -216,6 +216,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A run of requests is one frame](request-runs.md)
 - [A host's backlog shares signatures](shared-signatures.md)
 - [A burst in about six seconds](burst-roofline.md)
+- [A burst across regions waits for its windows](burst-windows.md)
 - [Ten times the fleet](large-state.md)
 - [Execution is a pipeline of three stages](executor-pipeline.md)
 - [Vector code without assembly](vector-code.md)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -50,5 +51,24 @@ func TestWindowThatIsAnsweredAtOnceStaysShort(t *testing.T) {
 	}
 	if latency > targetLatency {
 		t.Errorf("latency is %v, expected at most %v", latency, targetLatency)
+	}
+}
+
+func TestWindowOpensWithinSecondsAcrossRegions(t *testing.T) {
+	const networkTime, timeout = 420 * time.Millisecond, 5 * time.Second
+	var limit WindowLimit
+	random, latenciesByEnd, count := rand.New(rand.NewPCG(1, 2)), map[time.Duration][]time.Duration{}, 0
+	for now := time.Duration(0); count < maxUnansweredRequests*3/4; now += time.Millisecond {
+		if now > timeout {
+			t.Fatalf("the window holds %d requests after %v, expected at least %d", count, timeout, maxUnansweredRequests*3/4)
+		}
+		for _, latency := range latenciesByEnd[now] {
+			limit.ObserveAnswer(now, latency, networkTime)
+			count--
+		}
+		for ; count < limit.Get(now); count++ {
+			latency := time.Duration(600+random.IntN(200)) * time.Millisecond
+			latenciesByEnd[now+latency] = append(latenciesByEnd[now+latency], latency)
+		}
 	}
 }
