@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/internal/base/workcount"
 	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/internal/state/trie"
 )
@@ -97,6 +98,7 @@ func (t *transaction) runTurn(update *queuedUpdate, budget int) (cost int) {
 		cost += t.updateEndpoint(decodeInstance(instanceKeys[visitedCount], value), owner, record)
 	}
 	t.updatedEndpointCount += visitedCount
+	workcount.Add(workcount.EndpointUpdate, visitedCount)
 	if visitedCount < len(keys) {
 		t.queueEndpointsFrom(record, keys[visitedCount])
 		t.storeRecord(registry.MakeIncarnationKey(record.Index), record)

@@ -18,6 +18,8 @@ const (
 	MultiscalarTerm
 	// LogEntry is the execution of one entry.
 	LogEntry
+	// EndpointUpdate is the visit of one queued endpoint.
+	EndpointUpdate
 	// SyncReply is the reply to one resolver.
 	SyncReply
 	OperationCount

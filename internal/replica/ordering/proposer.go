@@ -69,6 +69,9 @@ type Proposer struct {
 	// proposedAt holds when this leader proposed its recent slots, by slot modulo its length.
 	proposedAt    [pipelineDepth]time.Duration
 	commitLatency time.Duration
+	slotWindow    slotWindow
+	// largeMarkSlot is that of the last proposal for which containsLargeMark holds.
+	largeMarkSlot uint64
 	// lastActivity is when the term started, or when this leader last proposed.
 	lastActivity time.Duration
 
@@ -247,6 +250,10 @@ func (p *Proposer) proposeBatch() {
 		p.timer.Set(now, statetimer.Idle)
 		return
 	}
+	if p.isHeldForEndpoints() {
+		p.timer.Set(now, "endpoint_limit")
+		return
+	}
 	p.timer.Set(now, "spacing")
 	if dueAt := p.getProposalTime(core.UndecidedCount() > 0); now < dueAt {
 		if p.timerDueAt == 0 || dueAt < p.timerDueAt {
@@ -287,6 +294,7 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 func (p *Proposer) ObserveCommit(seal *schema.Seal) {
 	if proposedAt := &p.proposedAt[seal.Slot%pipelineDepth]; *proposedAt != 0 && seal.Proposer == p.Peers.GetSelf() {
 		p.commitLatency += (min(p.Scheduler.Now()-*proposedAt, time.Second) - p.commitLatency) / 8
+		p.slotWindow.observeCommit(p.Scheduler.Now()-*proposedAt, p.Consensus.GetQuorumRoundTrip())
 		*proposedAt = 0
 	}
 }

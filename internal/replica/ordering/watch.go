@@ -122,6 +122,9 @@ func (p *Proposer) forwardWatched(watched *watchedRequest) {
 // ObserveProposal takes a batch that this member has prepared.
 func (p *Proposer) ObserveProposal(batch *Batch) {
 	p.excludeFromPool(batch)
+	if p.term.leader == p.Peers.GetSelf() && containsLargeMark(batch) {
+		p.largeMarkSlot = batch.Slot
+	}
 	for _, watched := range p.watched {
 		watched.isProposed = watched.isProposed || slices.Contains(batch.Digests, watched.Digest)
 	}

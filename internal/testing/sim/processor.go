@@ -22,6 +22,7 @@ var operationCosts = [workcount.OperationCount]time.Duration{
 	workcount.MultiscalarProduct: 25 * time.Microsecond,
 	workcount.MultiscalarTerm:    9 * time.Microsecond,
 	workcount.LogEntry:           25 * time.Microsecond,
+	workcount.EndpointUpdate:     30 * time.Microsecond,
 	workcount.SyncReply:          50 * time.Microsecond,
 }
 
@@ -60,6 +61,7 @@ func (p *process) measureCost(work func()) time.Duration {
 func (p *process) occupyThread(cost time.Duration, done func()) {
 	c := p.replica.cluster
 	p.runnableCount++
+	cost += time.Duration(float64(cost) * p.replica.Slowdown)
 	p.usedTime += cost
 	share := time.Duration(float64(cost) / c.CoreCount)
 	p.idleAt = max(p.idleAt, p.Now()) + share

@@ -28,6 +28,8 @@ type Replica struct {
 	ClaimedDialDecision *protocol.DialDecision
 	// OnDatagram, unless nil, precedes its answer to each datagram.
 	OnDatagram func()
+	// Slowdown is the fraction by which its work takes more processor time, while Cluster.CoreCount is set.
+	Slowdown float64
 	// DropsDatagrams makes the network lose the UDP traffic to it.
 	DropsDatagrams bool
 	// Member describes it as it was initialized. The ID is zero.

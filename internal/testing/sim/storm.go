@@ -94,7 +94,7 @@ func (s Storm) startCluster() (*Cluster, []*Client, error) {
 		}
 	}
 	keyCount := min(s.HostCount, max(minKeyCount, (s.RequestsPerSecond+s.ChangesPerSecond)/3))
-	enrolled, err := c.enrollHosts(keyCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
+	enrolled, err := c.enrollHosts("host", keyCount+len(s.HostileBehaviours), slices.Max(s.Sites)+1)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -122,13 +122,13 @@ func (s Storm) startCluster() (*Cluster, []*Client, error) {
 	return c, hosts, nil
 }
 
-// enrollHosts returns count hosts with the default quotas, which take turns among the sites.
-func (c *Cluster) enrollHosts(count, siteCount int) ([]*Client, error) {
+// enrollHosts returns count hosts of group, with the default quotas, which take turns among the sites.
+func (c *Cluster) enrollHosts(group string, count, siteCount int) ([]*Client, error) {
 	admin, token := c.NewClient(), c.GenerateKey()
 	grant := schema.Grant{Services: []string{"*"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: config.DefaultMaxInstances, OperationsPerMinute: config.DefaultOperationsPerMinute}
 	for _, operation := range []schema.Operation{
-		&schema.SetGroup{Group: "storm", Grant: grant},
-		&schema.CreateToken{TokenKey: schema.PublicKeyOf(token), Group: "storm", Lifetime: time.Hour, MaxUses: uint32(count)},
+		&schema.SetGroup{Group: group, Grant: grant},
+		&schema.CreateToken{TokenKey: schema.PublicKeyOf(token), Group: group, Lifetime: time.Hour, MaxUses: uint32(count)},
 	} {
 		if err := admin.Administer(operation); err != nil {
 			return nil, err
@@ -138,7 +138,7 @@ func (c *Cluster) enrollHosts(count, siteCount int) ([]*Client, error) {
 	for i := range hosts {
 		host := c.NewClientIn(getDatacenterName(i % siteCount))
 		hosts[i], host.Site = host, i%siteCount
-		enrolment := &schema.Enroll{Host: fmt.Sprint("host-", i), Datacenter: host.datacenter, HostKey: schema.PublicKeyOf(host.Key)}
+		enrolment := &schema.Enroll{Host: fmt.Sprint(group, "-", i), Datacenter: host.datacenter, HostKey: schema.PublicKeyOf(host.Key)}
 		host.submitValid(enrolment, []ed25519.PrivateKey{token, host.Key}, func() { enrolledCount++ })
 	}
 	return hosts, c.RunUntil(time.Minute, "every host is enrolled", func() bool { return enrolledCount == count })

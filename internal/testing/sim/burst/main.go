@@ -1,4 +1,5 @@
 // Command burst simulates a burst of certificate requests through relays, and prints what the replicas wait for.
+// With -lost-endpoints it simulates a burst of withdrawals.
 package main
 
 import (
@@ -22,12 +23,21 @@ func main() {
 	flag.StringVar(&burst.Fault, "fault", "kill", "kill, pause or `behaviours` of package liar, or empty")
 	faulty := flag.String("faulty", "r1,r2", "`names` of the replicas that have the fault")
 	roundTrip := flag.Duration("round-trip", 70*time.Millisecond, "`duration` of a round trip between sites")
+	var loss sim.RegionLoss
+	flag.IntVar(&loss.EndpointCount, "lost-endpoints", 0, "`number` of endpoints to withdraw, in place of the burst; -requests then arrive over 14 s")
+	flag.Float64Var(&loss.Slowdown, "slowdown", 0, "`fraction` by which r3 is slower during the withdrawal")
 	flag.Parse()
 	if burst.SiteDelay = *roundTrip / 2; burst.Fault != "" {
 		burst.FaultyReplicas = strings.Split(*faulty, ",")
 	}
 	debug.SetGCPercent(100)
-	if err := burst.Run(os.Stdout); err != nil {
+	run := burst.Run
+	if loss.EndpointCount > 0 {
+		loss.Storm, loss.CoreCount, loss.DeadHostCount = burst.Storm, burst.CoreCount, (loss.EndpointCount+99)/100
+		loss.Duration, loss.RequestsPerSecond = 14*time.Second, max(burst.RequestCount/14, 1)
+		run = loss.Run
+	}
+	if err := run(os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "burst:", err)
 		os.Exit(1)
 	}
