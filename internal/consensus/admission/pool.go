@@ -13,7 +13,7 @@ const (
 	MaxWindowCost = 4096
 	// MaxSenderCost also covers a leader that executes later than the sender.
 	MaxSenderCost = MaxWindowCost * 3 / 2
-	// maxUrgentCost is far more than the requests that one member watches.
+	// maxUrgentCost exceeds what a member watches: 32 executable requests for each origin, of which a faulty one's cost up to 20 each.
 	maxUrgentCost = MaxWindowCost / 2
 )
 

@@ -19,9 +19,10 @@ import (
 )
 
 // An account's limit is how many of its values may be in flight. Each useful one raises it by limitStep,
-// which triples it in a round trip, and each wasted one lowers it as much. See journal/host-isolation.md.
+// which triples it in a round trip, and each wasted one lowers it as much. Two accounts at their maximum cannot get a replica throttled.
+// See journal/host-isolation.md.
 const (
-	minAccountLimit, initialAccountLimit, maxAccountLimit = 1, 4, MaxWindowCost
+	minAccountLimit, initialAccountLimit, maxAccountLimit = 1, 4, wasteBurst / 2
 	limitStep                                             = 2
 	// While fewer than spareCapacity values are in flight in all, the limits do not apply.
 	spareCapacity = 32

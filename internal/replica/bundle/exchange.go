@@ -9,6 +9,7 @@
 package bundle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/replica/env"
@@ -109,17 +110,20 @@ func measureStoredBytes(bundle *peermsg.Bundle) (byteCount int) {
 func (e *Exchange) ReceiveAcknowledgement(holder schema.MemberID, digest schema.Hash) {
 	e.acknowledged.setValue(acknowledgement{holder, digest}, struct{}{}, holder, 1)
 	delete(e.silent, holder)
-	membership, holderCount := e.GetChain().Latest(), 0
-	for _, member := range membership.Members {
-		if e.isHolder(member.ID, digest) {
-			holderCount++
-		} else if !e.silent[member.ID] {
-			return
-		}
-	}
-	if holderCount >= membership.Quorum() {
+	if missing, hasQuorum := e.listMissingHolders(digest); hasQuorum && !slices.ContainsFunc(missing, func(id schema.MemberID) bool { return !e.silent[id] }) {
 		e.releasePending(digest)
 	}
+}
+
+// listMissingHolders returns the members that have not acknowledged a bundle, and whether the others are a quorum.
+func (e *Exchange) listMissingHolders(digest schema.Hash) (missing []schema.MemberID, hasQuorum bool) {
+	membership := e.GetChain().Latest()
+	for _, member := range membership.Members {
+		if !e.isHolder(member.ID, digest) {
+			missing = append(missing, member.ID)
+		}
+	}
+	return missing, len(membership.Members)-len(missing) >= membership.Quorum()
 }
 
 // ObserveLeaderChange presumes every member silent. The replaced leaders probably are, and the next bundles hold
@@ -130,13 +134,11 @@ func (e *Exchange) ObserveLeaderChange() {
 	}
 }
 
+// expirePending blames no member for a bundle without a quorum, which its origin may have withheld.
 func (e *Exchange) expirePending(digest schema.Hash) {
-	if e.pending[digest] == nil {
-		return
-	}
-	for _, member := range e.GetChain().Latest().Members {
-		if !e.isHolder(member.ID, digest) {
-			e.silent[member.ID] = true
+	if missing, hasQuorum := e.listMissingHolders(digest); hasQuorum && e.pending[digest] != nil {
+		for _, id := range missing {
+			e.silent[id] = true
 		}
 	}
 	e.releasePending(digest)

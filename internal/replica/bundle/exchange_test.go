@@ -84,6 +84,7 @@ func TestBundleWaitsForNoSilentMember(t *testing.T) {
 		}
 		m.replica.Clock.RunFor(2 * roundTrip)
 	}
+	expectProposable(false) // Its origin has sent it to the leader alone.
 	expectProposable(false, 2, 3, 4, 5)
 	expectProposable(true, 2, 3, 4, 5)
 	expectProposable(true, 2, 3, 4, 5, 6)
