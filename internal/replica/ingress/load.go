@@ -15,8 +15,10 @@ const (
 	minLightLoad           = 64
 	lightRequestsPerSecond = 4000
 	roundTripsPerRequest   = 3
-	// A backlog takes about twice as many round trips, for its bundles and for the second round of its signatures.
-	backlogNetworkFactor = 2
+	// A backlog takes about twice as many round trips, for its bundles and for the second round of its signatures. It moves in
+	// batches, each of which waits for the slowest member of a quorum. So a window holds twice what is in transit, or that member idles between them.
+	backlogNetworkFactor = 2 * transitHeadroom
+	transitHeadroom      = 2
 	// A bundle is executed within roundTripsToExecution, also if a member does not acknowledge it.
 	roundTripsToExecution = 4
 	// Beside many accounts with few requests, those with backlogs share this fraction of that rate.
@@ -35,10 +37,10 @@ func (f *Frontend) countInTransit() int {
 	return int(f.getNetworkTime() * lightRequestsPerSecond / time.Second)
 }
 
-// countUnexecutedInTransit returns how many requests distance keeps from their execution, at the rate of this replica's answers.
-// They wait in no queue, so they delay no control operation. See journal/burst-windows.md.
+// countUnexecutedInTransit returns how many unexecuted requests distance calls for, at the rate of this replica's answers.
+// See journal/burst-windows.md.
 func (f *Frontend) countUnexecutedInTransit() int {
-	transitTime := roundTripsToExecution * min(f.GetRoundTrip(), maxCountedRoundTrip)
+	transitTime := transitHeadroom * roundTripsToExecution * min(f.GetRoundTrip(), maxCountedRoundTrip)
 	return max(f.countInTransit(), int(f.windowLimit.GetAnswerRate()*transitTime.Seconds()))
 }
 
