@@ -72,6 +72,8 @@ type Proposer struct {
 	slotWindow    slotWindow
 	// largeMarkSlot is that of the last proposal for which containsLargeMark holds.
 	largeMarkSlot uint64
+	// termSlotCount slots have been proposed by this member in the current term.
+	termSlotCount int
 	// lastActivity is when the term started, or when this leader last proposed.
 	lastActivity time.Duration
 
@@ -140,7 +142,7 @@ func (p *Proposer) startTerm(next term) {
 	} else if p.term.leader != 0 && next.leader != 0 {
 		p.OnLeaderReplaced(p.term.leader)
 	}
-	p.term, p.isTermActive, p.isComplaining = next, false, false
+	p.term, p.isTermActive, p.isComplaining, p.termSlotCount = next, false, false, 0
 	p.monitor.EnterView(p.Scheduler.Now(), next.view)
 	if next.leader == 0 {
 		return
@@ -282,6 +284,7 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 	slot, err := core.Propose(payload)
 	if !p.StopOnError(err) {
 		p.pool.AssignSlot(slot)
+		p.termSlotCount++
 		p.proposedAt[slot%pipelineDepth], p.lastActivity = now, now
 		p.nextProposal = now + computeSpacing(p.commitLatency, core.QuorumRoundTripTime())
 		p.holdEnd = now + computeHold(len(requests), p.monitor.GetDeadline())

@@ -55,12 +55,18 @@ func (p *Proposer) expectsEndpointUpdates() bool {
 	return p.largeMarkSlot > p.Executor.GetSlot() || p.Executor.GetView().HasQueuedEndpoints()
 }
 
+// countOwnSlotsInFlight omits the slots before this leader's term. Those of a recovery's padding commit only with its first batch.
+func (p *Proposer) countOwnSlotsInFlight() int {
+	nextSlot := p.Consensus.core.NextSlot()
+	return min(p.termSlotCount, int(nextSlot-min(nextSlot, p.Committer.GetView().Seal().Slot+1)))
+}
+
 // isHeldForEndpoints reports whether the slotWindow delays the next proposal. Tick tries again.
 func (p *Proposer) isHeldForEndpoints() bool {
 	if !p.expectsEndpointUpdates() {
 		p.slotWindow = slotWindow{}
 		return false
 	}
-	isFull := p.Consensus.core.NextSlot() > p.Committer.GetView().Seal().Slot+uint64(p.slotWindow.getSize())
+	isFull := p.countOwnSlotsInFlight() >= p.slotWindow.getSize()
 	return p.pool.Len() < minUnheldRequests && (isFull || p.Scheduler.Now() < p.lastActivity+p.slotWindow.getSpacing(p.commitLatency))
 }

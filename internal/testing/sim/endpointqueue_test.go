@@ -38,7 +38,7 @@ func TestIdleLeaderProposesUntilTheQueuedEndpointsAreUpdated(t *testing.T) {
 	require(t, cluster.RunUntil(10*time.Second, "all are registered", func() bool { return observer.CommittedView().CountEndpoints() >= instanceCount+len(cluster.Replicas) }))
 	require(t, cluster.RunFor(time.Second))
 
-	host.Submit(&schema.OpenIncarnation{Process: "controller", Predecessor: id}, []ed25519.PrivateKey{host.Key}, nil)
+	adoption := host.Submit(&schema.OpenIncarnation{Process: "controller", Predecessor: id}, []ed25519.PrivateKey{host.Key}, nil)
 	require(t, cluster.RunUntil(time.Second, "the adoption has a backlog", func() bool { return observer.CommittedView().HasQueuedEndpoints() }))
 	require(t, cluster.RunUntil(time.Second, "the backlog has ended", func() bool { return !observer.CommittedView().HasQueuedEndpoints() }))
 	require(t, cluster.RunFor(time.Second))
@@ -47,4 +47,19 @@ func TestIdleLeaderProposesUntilTheQueuedEndpointsAreUpdated(t *testing.T) {
 	if count := observer.CommittedView().Seal().Slot - slot; count > 0 {
 		t.Errorf("the leader has proposed %d batches after the backlog, expected none", count)
 	}
+
+	// A recovery's padding is above the committed head, and must not count as slots in flight.
+	leader, size := cluster.Replicas[0], observer.CommittedSize()
+	cluster.Network.IsBlocked = func(from, _ *Replica) bool { return from == leader && leader.Node.Log().Size() > size }
+	host.Submit(&schema.OpenIncarnation{Process: "controller", Predecessor: schema.IncarnationID(adoption.Committed.Receipt.Index)}, []ed25519.PrivateKey{host.Key}, nil)
+	require(t, cluster.RunUntil(time.Second, "the second adoption has a backlog", func() bool { return observer.CommittedView().HasQueuedEndpoints() }))
+	crashAll(cluster.Replicas...)
+	cluster.Network.IsBlocked = nil
+	for _, replica := range cluster.Replicas[:3] {
+		replica.WipeData()
+	}
+	startAll(cluster.Replicas...)
+	require(t, cluster.RunFor(10*time.Second))
+	recoverCluster(t, cluster, acceptLoss())
+	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
 }
