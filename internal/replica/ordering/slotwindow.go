@@ -40,13 +40,14 @@ func (w *slotWindow) getSpacing(commitLatency time.Duration) time.Duration {
 	return commitLatency / time.Duration(w.getSize()+1)
 }
 
-func containsLargeMark(batch *Batch) bool {
-	return slices.ContainsFunc(batch.requests, func(r *Request) bool {
+// containsLargeMark ignores a mark that is not executable, which a faulty member could forward at will.
+func (p *Proposer) containsLargeMark(batch *Batch) bool {
+	return batch.err == nil && slices.ContainsFunc(batch.requests, func(r *Request) bool {
 		if r.Verified.Refusal != nil {
 			return false
 		}
 		mark, isMark := r.Verified.Operation.(*schema.MarkIncarnationsDown)
-		return isMark && mark.Poll.Indexes.Len() >= minLargeMark
+		return isMark && mark.Poll.Indexes.Len() >= minLargeMark && p.isTimed(r)
 	})
 }
 

@@ -31,19 +31,23 @@ func TestSlotWindowKeepsTheSlowestMemberBusyAndItsQueueShort(t *testing.T) {
 	}
 }
 
-func TestOnlyALargeMarkAnnouncesEndpointUpdates(t *testing.T) {
+func TestOnlyALargeExecutableMarkAnnouncesEndpointUpdates(t *testing.T) {
 	f := newExecutorFixture(t)
-	for _, indexCount := range []int{minLargeMark - 1, minLargeMark} {
-		p, mark := f.newBackup(), new(schema.MarkIncarnationsDown)
+	for _, test := range []struct {
+		indexCount             uint32
+		isExecutable, expected bool
+	}{{minLargeMark - 1, true, false}, {minLargeMark, false, false}, {minLargeMark, true, true}} {
+		p, mark, slot := f.newBackup(), new(schema.MarkIncarnationsDown), f.executor.GetSlot()+1
 		p.term.leader = f.Peers.GetSelf()
-		for index := range uint32(indexCount) {
+		for index := range test.indexCount {
 			mark.Poll.Indexes.Append(index)
 		}
 		request := f.verifyRequest(f.Source.SignEnroll("host"))
-		request.Verified.Operation = mark
-		p.ObserveProposal(&Batch{Slot: f.executor.GetSlot() + 1, proposer: p.term.leader, requests: []*Request{request}})
-		if isExpected := p.expectsEndpointUpdates(); isExpected != (indexCount == minLargeMark) {
-			t.Errorf("after a mark of %d incarnations, expectsEndpointUpdates returns %v", indexCount, isExpected)
+		request.Verified.Operation, request.checkedForSlot, request.isExecutable = mark, slot, test.isExecutable
+		p.ObserveProposal(&Batch{Slot: slot, requests: []*Request{{}}, err: errVerifying})
+		p.ObserveProposal(&Batch{Slot: slot, proposer: p.term.leader, requests: []*Request{request}})
+		if p.expectsEndpointUpdates() != test.expected {
+			t.Errorf("expectsEndpointUpdates returns %v for %+v", !test.expected, test)
 		}
 	}
 }

@@ -15,7 +15,7 @@ const (
 	// Each sender has up to maxVerificationJobs jobs, of VerificationChunk/2 requests each.
 	maxVerificationJobs = 8
 	// cacheGenerationCost, in units of admission.MeasureCost, covers what correct members have in a leader's pool.
-	cacheGenerationCost = 2 * admission.MaxWindowCost
+	cacheGenerationCost = 4 * admission.MaxWindowCost
 	// decidedSender stands for the sender of a batch that must be executed whatever it holds.
 	decidedSender schema.MemberID = 0
 )

@@ -122,7 +122,7 @@ func (p *Proposer) forwardWatched(watched *watchedRequest) {
 // ObserveProposal takes a batch that this member has prepared.
 func (p *Proposer) ObserveProposal(batch *Batch) {
 	p.excludeFromPool(batch)
-	if p.term.leader == p.Peers.GetSelf() && containsLargeMark(batch) {
+	if p.term.leader == p.Peers.GetSelf() && p.containsLargeMark(batch) {
 		p.largeMarkSlot = batch.Slot
 	}
 	for _, watched := range p.watched {
