@@ -16,7 +16,7 @@ import (
 // decodeFields refuses a field that target lacks, unless its value is empty: clients send all the fields that they know.
 func decodeFields(encoded []byte, target any) error {
 	if err := json.Unmarshal(encoded, new(json.RawMessage)); err != nil {
-		return err
+		return fmt.Errorf("the body is not JSON: %w", err)
 	}
 	if !utf8.Valid(encoded) {
 		return errors.New("the body is not UTF-8")

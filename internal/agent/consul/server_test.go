@@ -18,7 +18,7 @@ func TestNoPartOfACallIsIgnored(t *testing.T) {
 		{"PUT check/pass/a", "{}", `404 Unknown check ID "a"`},
 		{"PUT check/pass/a", `{"Output": "text"}`, `400 the field "Output" is not supported`},
 		{"PUT check/pass/a?note=x&note=y", "", `400 the parameter "note" is given twice`},
-		{"PUT check/update/a", `{"Status": "passing"}}`, "400 invalid character '}'"},
+		{"PUT check/update/a", `{"Status": "passing"}}`, "400 the body is not JSON"},
 		{"PUT check/update/a", `[]`, "400 expected a JSON object"},
 	} {
 		method, path, _ := strings.Cut(test.call, " ")
