@@ -29,7 +29,7 @@ var errInvalidProof = errors.New("the proof of an RSA signature share is invalid
 
 type coordinator struct {
 	jobs map[Target]*job
-	// challenges holds, for each member whose share has been in a failed combination, the request to prove it.
+	// challenges holds, for each member that has sent a share for a job with a failed combination, the request to prove it.
 	challenges map[schema.MemberID]*challenge
 }
 
@@ -42,7 +42,9 @@ type job struct {
 	message     *thresholdrsa.Message
 	shares      map[schema.MemberID][]byte
 	isCombining bool
-	waiters     []func([]byte, error)
+	// isInDoubt says that each share is challenged, so that one round trip finds every liar.
+	isInDoubt bool
+	waiters   []func([]byte, error)
 }
 
 type challenge struct {
@@ -104,7 +106,9 @@ func (i *Issuer) finishJob(j *job, signature []byte, err error) {
 
 func (i *Issuer) receiveShare(from schema.MemberID, reply *shareReply) {
 	if j := i.jobs[reply.Target]; j != nil && j.shares[from] == nil && len(reply.Share) > 0 && slices.Contains(j.key.Holders, from) {
-		j.shares[from] = slices.Clone(reply.Share)
+		if j.shares[from] = slices.Clone(reply.Share); j.isInDoubt {
+			i.challengeShare(j, from)
+		}
 		i.combineShares(j)
 	}
 }
@@ -131,14 +135,22 @@ func (i *Issuer) combineShares(j *job) {
 		// A challenge that is already open may explain the failure. If it does not, the next combination fails too.
 		indexes := slices.Sorted(maps.Keys(selected))
 		if !slices.ContainsFunc(indexes, func(index int) bool { return i.challenges[j.key.Holders[index]] != nil }) {
-			for _, index := range indexes {
-				added := &challenge{proofRequest: proofRequest{j.target.Root, *j.message, selected[index]}, key: j.key, deadline: i.Scheduler.Now() + challengeLifetime}
-				i.challenges[j.key.Holders[index]] = added
-				i.requestProof(j.key.Holders[index], added)
+			j.isInDoubt = true
+			for _, holder := range j.key.Holders {
+				i.challengeShare(j, holder)
 			}
 		}
 		i.combineShares(j)
 	})
+}
+
+// challengeShare does nothing if member has sent no share for j, or already has a challenge.
+func (i *Issuer) challengeShare(j *job, member schema.MemberID) {
+	if j.shares[member] != nil && i.challenges[member] == nil {
+		added := &challenge{proofRequest: proofRequest{j.target.Root, *j.message, j.shares[member]}, key: j.key, deadline: i.Scheduler.Now() + challengeLifetime}
+		i.challenges[member] = added
+		i.requestProof(member, added)
+	}
 }
 
 func (i *Issuer) requestProof(member schema.MemberID, open *challenge) {

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A holder releases a share only for a message that Config.LoadMessage has derived. A challenge releases none.
 //   - Only a verified signature is returned. A member that sends a wrong share delays one coordinator once per challengeLifetime.
-//   - Each peer has a bounded queue, the queues share the workers' time equally, and at most maxWorkers shares are computed at a time.
+//   - Each peer has a bounded queue, the queues share the workers' time equally, and the workers leave most cores to other certificates.
 package rsaissuer
 
 import (
@@ -58,6 +58,8 @@ type Config struct {
 	IsAvailable func(index int64) bool
 	// LoadMessage derives what to sign from the member's own log. It runs off the loop.
 	LoadMessage func(Target) (thresholdrsa.Message, error)
+	// CoreCount bounds the workers.
+	CoreCount int
 	// IsBusy reports whether other work has a backlog, which then leaves one worker.
 	IsBusy        func() bool
 	ReportCulprit func(schema.MemberID, error)

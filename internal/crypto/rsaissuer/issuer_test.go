@@ -47,7 +47,7 @@ func newTestCluster() *testCluster {
 	group := testutil.Must(thresholdrsa.NewGroup(testutil.Must(public, err)))
 	for index, self := range members {
 		c.issuers[self] = New(Config{
-			Self: self, Scheduler: c, Random: random, IsBusy: func() bool { return false }, ReportCulprit: func(schema.MemberID, error) {},
+			Self: self, Scheduler: c, Random: random, CoreCount: 3, IsBusy: func() bool { return false }, ReportCulprit: func(schema.MemberID, error) {},
 			FindKey:     func(schema.RSARootID) *Key { return &Key{group, members, shares[index]} },
 			IsAvailable: func(index int64) bool { return index < c.logSize },
 			LoadMessage: func(target Target) (thresholdrsa.Message, error) { return makeMessage(target.Index), nil },
@@ -99,6 +99,46 @@ func TestNoPairOfFaultyMembersStopsSigning(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOneRoundOfProofsFindsALiarWhoseShareIsLate(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster()
+	c.faults[1] = CorruptShare
+	c.issuers[2].Send = func(to schema.MemberID, payload []byte) {
+		c.After(oneWayDelay*3/2, func() { _ = c.issuers[to].Receive(2, CorruptShare(payload)) })
+	}
+	if duration, err := c.sign(t, 7, 0); err != nil || duration > 4*oneWayDelay || c.issuers[7].challenges[2] == nil {
+		t.Errorf("the signature has taken %v, with the error %v, and the challenges are %v; expected two round trips, and both liars", duration, err, c.issuers[7].challenges)
+	}
+}
+
+func TestOtherCertificatesKeepThreeQuartersOfTheCores(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster()
+	signer := c.issuers[1]
+	signer.Scheduler, signer.Send = &timedScheduler{Virtual: c.Virtual}, func(schema.MemberID, []byte) {}
+	signer.FindKey = func(schema.RSARootID) *Key { return &Key{Share: []byte{1}} }
+	signer.LoadMessage = func(Target) (thresholdrsa.Message, error) { return thresholdrsa.Message{}, errors.New("no entry") }
+	for _, test := range []struct{ coreCount, alone, beside, inBacklog int }{{1, 1, 1, 1}, {4, 3, 1, 1}, {16, 12, 4, 1}} {
+		signer.CoreCount, signer.IsBusy = test.coreCount, func() bool { return false }
+		requireWorkers := func(expected int) {
+			t.Helper()
+			for index := range int64(maxQueueLength) {
+				_ = signer.Receive(2, messages.Marshal(&shareRequest{Target: Target{1, index}}))
+			}
+			if c.RunFor(10 * time.Millisecond); signer.workerCount != expected {
+				t.Errorf("%d of %d cores sign, expected %d", signer.workerCount, test.coreCount, expected)
+			}
+		}
+		requireWorkers(test.alone)
+		signer.ObserveOtherCertificate()
+		requireWorkers(test.beside)
+		c.RunFor(yieldDuration)
+		requireWorkers(test.alone)
+		signer.IsBusy = func() bool { return true }
+		requireWorkers(test.inBacklog)
 	}
 }
 
@@ -160,7 +200,7 @@ func TestFloodOfOnePeerDelaysAnotherByOneShare(t *testing.T) {
 	if length := len(c.issuers[1].queues[2]); length > 2*maxQueueLength {
 		t.Errorf("the queue has %d tasks", length)
 	}
-	if c.RunFor(time.Second); slices.Index(recipients, 3) < 0 || slices.Index(recipients, 3) > maxWorkers+1 {
+	if c.RunFor(time.Second); slices.Index(recipients, 3) < 0 || slices.Index(recipients, 3) > 3 {
 		t.Errorf("the shares have gone to %v", recipients)
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxWorkers sign about 400 shares a second under a key of 2,048 bits.
-	maxWorkers = 2
+	// yieldDuration is how long another issuer's certificate limits the workers. From about 30 a second that is always.
+	yieldDuration = 100 * time.Millisecond
 	// maxQueueLength bounds the tasks of one coordinator. It repeats those that are dropped.
 	maxQueueLength = 4 * MaxBacklog
 	// maxCachedShares lets the coordinators of a hedged request, or of a CRL, share one computation.
@@ -45,6 +45,8 @@ type signer struct {
 	usages      map[schema.MemberID]time.Duration
 	startUsage  time.Duration
 	workerCount int
+	// yieldsUntil is yieldDuration after the latest ObserveOtherCertificate.
+	yieldsUntil time.Duration
 	shares      map[shareKey][]byte
 }
 
@@ -62,9 +64,25 @@ func (i *Issuer) enqueueTask(from schema.MemberID, added task) {
 	i.ResumeTasks()
 }
 
+// ObserveOtherCertificate must be called when the log has gained a certificate of another issuer.
+func (i *Issuer) ObserveOtherCertificate() { i.yieldsUntil = i.Scheduler.Now() + yieldDuration }
+
+// getWorkerLimit does not apply to the first worker. A share holds its core for 4 ms and cannot yield it, so on four cores
+// a second worker adds about 25 ms to the p99 of other certificates. See journal/rsa-issuer.md.
+func (i *Issuer) getWorkerLimit() int {
+	switch {
+	case i.IsBusy():
+		return 0
+	case i.Scheduler.Now() < i.yieldsUntil:
+		return i.CoreCount / 4
+	default:
+		return i.CoreCount * 3 / 4
+	}
+}
+
 // ResumeTasks must be called when the log has grown.
 func (i *Issuer) ResumeTasks() {
-	for i.workerCount == 0 || i.workerCount < maxWorkers && !i.IsBusy() {
+	for i.workerCount == 0 || i.workerCount < i.getWorkerLimit() {
 		from, next, found := i.takeTask()
 		if !found {
 			return
@@ -141,9 +159,13 @@ func (i *Issuer) proveShare(from schema.MemberID, key *Key, claim *proofRequest,
 	nonce := make([]byte, thresholdrsa.MaxProofLength)
 	_, err := io.ReadFull(i.Random, nonce)
 	var proof []byte
+	share := i.shares[shareKey{claim.Root, claim.Message}]
 	i.Scheduler.Go(sched.Bulk, func() {
 		defer clear(nonce)
-		if err == nil && subtle.ConstantTimeCompare(key.SignShare(key.Share, claim.Message), claim.Share) == 1 {
+		if share == nil {
+			share = key.SignShare(key.Share, claim.Message)
+		}
+		if err == nil && subtle.ConstantTimeCompare(share, claim.Share) == 1 {
 			proof, _ = key.ProveShare(bytes.NewReader(nonce), slices.Index(key.Holders, i.Self), key.Share, claim.Message, claim.Share) // The nonce is long enough.
 		}
 	}, func() {

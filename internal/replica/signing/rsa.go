@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
@@ -27,13 +28,17 @@ type rsaSigner struct {
 
 func (s *Signer) newRSAIssuer() *rsaissuer.Issuer {
 	return rsaissuer.New(rsaissuer.Config{
-		Self: s.self, Scheduler: s.Scheduler, Random: s.Random, FindKey: s.findRSAKey, IsBusy: s.IsBusy, ReportCulprit: s.Peers.ReportFault,
+		Self: s.self, Scheduler: s.Scheduler, Random: s.Random, CoreCount: runtime.GOMAXPROCS(0), FindKey: s.findRSAKey, IsBusy: s.IsBusy, ReportCulprit: s.Peers.ReportFault,
 		Send: func(to schema.MemberID, payload []byte) {
 			s.Peers.SendOn(transport.LaneBulk, to, &peermsg.RSASigning{Payload: payload})
 		},
 		IsAvailable: func(index int64) bool { return !s.IsPromised() && index < s.Executor.GetSize() },
 		LoadMessage: s.loadRSAMessage,
 	})
+}
+
+func isFROSTCertificate(outcome state.Outcome) bool {
+	return outcome.Entry != nil && outcome.RSARoot == 0
 }
 
 // loadRSAMessage runs off the loop. Without the proof of a blinding, its author could have any message signed.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/dkg"
@@ -288,6 +289,9 @@ func (s *Signer) RecordBatches(batches []*ledger.Batch) {
 	for _, batch := range batches {
 		s.history.addLists(batch.View)
 		s.tbsCache.addOutcomes(batch.Outcomes)
+		if s.rsaIssuer != nil && slices.ContainsFunc(batch.Outcomes, isFROSTCertificate) {
+			s.rsaIssuer.ObserveOtherCertificate()
+		}
 	}
 }
 
