@@ -39,7 +39,7 @@ It was compared line by line with three independent implementations:
 | Verification | v^z·v_i^−c and x̃^z·x_i^−2c | A. A value without an inverse is refused here |
 | Combination | w = ∏ x_i^(2λ), y = w^a·x^b for 4Δ²·a + e·b = 1 | A |
 
-A third reading searched stored public pages and repositories for the paper's text, and found none either. It checked each line of `thresholdrsa` against the table above and
+Two further searches of stored public pages and repositories found no text of the paper either. A third reading followed the first. It checked each line of `thresholdrsa` against the table above and
 its own recollection of the paper, and derived the equations again: the exact division in λ, w^e = x^(4Δ²), gcd(4Δ², e) = 1 for up to 16 holders, and the lengths of r and z. It found no fault.
 
 No difference in the arithmetic was found. Three things differ by design: the hash to x is the padding of PKCS #1 v1.5, proofs are sent only on demand, and five must sign although only two may be faulty.
@@ -53,7 +53,7 @@ nothing is signed for which *no* correct member has released a share. Septet nee
 |---|---|
 | A proof with each share, as in the paper | triples a signer's work, and the coordinator spends 12 ms on each of five |
 | Try the other subsets | 21 for seven members, but 4,368 for sixteen |
-| **Combine first, and challenge the five after a failure** | one more round trip, once per liar in 10 minutes |
+| **Combine first, and challenge every share of the job after a failure** | one more round trip, once per liar in 10 minutes |
 
 A member's shares are ignored until it proves the one in doubt. The third reading checked that this is sound:
 
@@ -122,19 +122,38 @@ GOMAXPROCS=4 septet-fleet sites --json --setup-time 4s --rsa-issuer --fault bad-
 
 ## Capacity as built
 
-A certificate costs each replica 4 ms of processor time at 2,048 bits, and several times that with more. A replica computes at most two shares at a time, or one during a backlog of other requests. Each admits 64 RSA
+A certificate costs each replica 4 ms of processor time at 2,048 bits, and several times that with more. A replica computes shares on three quarters of its cores, on a quarter within 100 ms of a FROST certificate, and on one during a backlog of other requests. Each admits 64 RSA
 requests at a time, at most half of them from one host or relay, and hosts repeat the others. Keep the bulk of a large fleet on the default issuer.
 
 With sites 20 ms apart and two liars, seven replicas on one 32-core machine sign 250 a second at the [p99 in performance.md](../docs/performance.md#latency), and at most about 360 (`tools/fleet/measure-floors rsa`, three runs).
+
+## The tail, and the workers
+
+`SECONDS_EACH=10 tools/fleet/measure-floors rsa`, alternating three times on a 32-core EPYC, gave a p99 of 135, 142 and 143 ms at cb02a3fa, and 157, 158 and 154 ms at b2bada0a, with the same median.
+Beside a flood of RSA requests, the p99 of other certificates was 83 to 89 ms instead of 66 to 69.
+
+The slowest request of each second showed the cause of the first: 211 to 230 ms in the first second, and about 95 ms in a later one of a quiet run. The p99 is the 25 slowest of 2,500 requests, and those are the ones
+that wait while each coordinator finds the liars. That took two rounds of proofs if the second liar's share had not been among the first five, and the order of arrival decides that. So the figure varies by run: b2bada0a's
+successor also gave 144 and 164 ms. No commit was shown to have caused the difference. Wrong guess: the bulk workers' time slice. Reverting it did not help.
+
+These are runs of 8 s on a busy host, whose processors waited 361, 331 and 92 s in all. Each figure is a p99 in ms.
+
+| Variant | 250 RSA requests a second, two liars | Others, beside the flood |
+|---|---|---|
+| Two workers, as before | 190, 170, 193 | 117, 125, 96 |
+| One worker | | 91, 95, 79 |
+| Three workers | 173, 154, 135 | 150, 171, 140 |
+| Two workers; every share of the job is challenged at once, and the proof reuses the cached share | 174, 155, 137 | |
+| The same with three workers | 143, 129, 133 | |
+| The same with two, and jobs try the 21 subsets while they wait for the proofs | 154, 158, 150 | |
+
+Those three variants also spared the coordinator its own proof. That was not kept, since a coordinator whose own share is wrong would then never sign. The subsets gain nothing certain, as the proofs still take the workers.
+
+No fixed number of workers meets both targets. A share holds a core for 4 ms, Go has no priorities, and `bigmod` cannot yield within an exponentiation. Threads with a low priority would stall each collection on a busy machine.
+So the number follows the other traffic. The price is that a replica of four cores signs only about 190 RSA certificates a second beside 30 or more others.
 
 ## Open
 
 - Nobody has compared the code with the text of the paper.
 - The self-signed anchor under a company's CA, as above.
-- The effect of an RSA flood on the default issuer's latency has no valid timing. `tools/fleet/measure-floors healthy rsa-flood` measures it, on an idle machine.
-- The p99 at 250 a second was not measured again. With two liars all five others sign each certificate, which takes one of two workers, so a batch of 16 waits about 35 ms. `maxWorkers = 3` is the next thing to time, beside that flood.
-
-## A slower tail
-
-`SECONDS_EACH=10 tools/fleet/measure-floors rsa`, alternating three times on a 32-core EPYC, gave a p99 of 135, 142 and 143 ms at cb02a3fa, and 157, 158 and 154 ms at b2bada0a, with the same median.
-The commit that costs this is not identified. The blinding of JWTs and the changes of [the tail at peak churn](latency-at-peak-churn.md) lie between the two.
+- A healthy cluster computes seven shares where five suffice. Asking five first would give 40% more capacity, and a retry after each silent member.

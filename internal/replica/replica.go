@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -122,7 +123,7 @@ func runProcess(
 
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },
-		CountRecoveryConnections: p.network.countRecoveryConnections, GetDataDirectoryFault: directory.getFault,
+		CoreCount: runtime.GOMAXPROCS(0), CountRecoveryConnections: p.network.countRecoveryConnections, GetDataDirectoryFault: directory.getFault,
 	})
 	if disk.IsFull(err) {
 		for _, listener := range listeners {

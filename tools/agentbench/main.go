@@ -25,7 +25,7 @@ func main() {
 	queryCount := flag.Int("queries", 1000, "`number` of blocked queries")
 	instanceCount := flag.Int("instances", 20, "`number` of instances that the service gains, one per change")
 	flag.Parse()
-	if err := measureRuns(*runCount); err != nil {
+	if err := cmp.Or(measureRuns(*runCount, false), measureRuns(*runCount, true)); err != nil {
 		log.Fatal(err)
 	}
 	if err := measureBlockedQueries(*queryCount, *instanceCount); err != nil {
@@ -39,19 +39,27 @@ func printPercentiles(label string, durations []time.Duration) {
 	fmt.Printf("%s: count=%d p50_ms=%.1f p99_ms=%.1f max_ms=%.1f\n", label, len(durations), getMilliseconds(50), getMilliseconds(99), getMilliseconds(100))
 }
 
-// measureRuns times each from the start of `septet run` until its command reads the clock.
-func measureRuns(count int) error {
+// measureRuns times each from the start of `septet run` until its command reads the clock. The agent looks a named instance up first.
+func measureRuns(count int, isNamed bool) error {
 	var durations []time.Duration
-	for range count {
+	label := "septet run"
+	if isNamed {
+		label += " --instance"
+	}
+	for index := range count {
+		arguments := []string{"run", "job", "--address", "127.0.0.1:1"}
+		if isNamed {
+			arguments = append(arguments, "--instance", fmt.Sprint("named-", index%10))
+		}
 		start := time.Now()
-		output, err := exec.Command("septet", "run", "job", "--address", "127.0.0.1:1", "--", "date", "+%s%N").CombinedOutput()
+		output, err := exec.Command("septet", append(arguments, "--", "date", "+%s%N")...).CombinedOutput()
 		nanoseconds, parseErr := strconv.ParseInt(strings.TrimSpace(string(output)), 10, 64)
 		if err != nil || parseErr != nil {
 			return fmt.Errorf("septet run has printed %q", output)
 		}
 		durations = append(durations, time.Unix(0, nanoseconds).Sub(start))
 	}
-	printPercentiles("septet run", durations)
+	printPercentiles(label, durations)
 	return nil
 }
 

@@ -63,6 +63,8 @@ type Config struct {
 
 	Scheduler sched.Scheduler
 	Network   Network
+	// CoreCount bounds the workers for RSA shares. With 0 there is one.
+	CoreCount int
 	// Random is read on the loop only.
 	Random io.Reader
 	Logger *slog.Logger

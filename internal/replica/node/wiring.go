@@ -95,7 +95,7 @@ func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
 
 func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
 	n.signer.Init(signing.Config{
-		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer,
+		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer, CoreCount: n.config.CoreCount,
 		IsPromised: n.recovery.IsPromised, IsBusy: n.frontend.IsBusy, OnHeadSigned: n.publisher.ObserveSigned,
 	})
 	n.signer.RecordBatches(stored.Batches)

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
@@ -28,7 +27,7 @@ type rsaSigner struct {
 
 func (s *Signer) newRSAIssuer() *rsaissuer.Issuer {
 	return rsaissuer.New(rsaissuer.Config{
-		Self: s.self, Scheduler: s.Scheduler, Random: s.Random, CoreCount: runtime.GOMAXPROCS(0), FindKey: s.findRSAKey, IsBusy: s.IsBusy, ReportCulprit: s.Peers.ReportFault,
+		Self: s.self, Scheduler: s.Scheduler, Random: s.Random, CoreCount: s.CoreCount, FindKey: s.findRSAKey, IsBusy: s.IsBusy, ReportCulprit: s.Peers.ReportFault,
 		Send: func(to schema.MemberID, payload []byte) {
 			s.Peers.SendOn(transport.LaneBulk, to, &peermsg.RSASigning{Payload: payload})
 		},

@@ -55,6 +55,8 @@ type Config struct {
 	IsPromised func() bool
 	// IsBusy reports whether other requests have a backlog, to which RSA signatures then yield.
 	IsBusy func() bool
+	// CoreCount bounds the workers for RSA shares.
+	CoreCount int
 	// OnHeadSigned takes each head with a new origin signature, before the caller of SignHead does.
 	OnHeadSigned func(*schema.Head)
 }
