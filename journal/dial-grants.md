@@ -42,8 +42,10 @@ Two replicas that grant everything raise that to 160 hosts a second, or 70 dials
 Blocked UDP and stopped replicas look alike. A host that has fewer than f+1 refusals falls back after a delay that follows the fleet's size, so after a long outage every running host had done so, and dialled the replicas within
 a second of their return. Such a call now probes before each dial, and dials only a replica that grants it or stays silent for 200 ms. A host dials once a second, so about a fifth of them still have a probe pending when the replicas return.
 
+The same holds for a host whose relays all refuse the connection, which used to dial at once. In a cold restart hosts may start before their relays, and one at full size had 65,000 dials within 4 s of the replicas' start.
+That cause is inferred from the code.
+
 ## Open
 
 - That fifth is an estimate. A longer interval between dials that the kernel has refused would lower it.
-- A host whose relays all refuse the connection dials without a grant.
 - Hosts behind one NAT address or in one /64 share one grant of the reserve, so a liar among them can hold their renewals until the forced delay. Grants for host keys would end that.

@@ -43,5 +43,4 @@ without TLS and system calls. After a start a replica derives 100,000 keys in 7 
 ## Open
 
 - Relays fetched each listing twice, since a host hedges one that its relay has accepted, and 5% of the hosts had a step that timed out.
-- Hosts that start before all their relays listen go to the replicas at once, whatever the load.
 - The detector of state version 3 still scans each changed host, 1% of a replica in a cold restart.

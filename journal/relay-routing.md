@@ -169,7 +169,7 @@ and none during an outage and for 5 s after it. It keeps a reserve, from which e
 | The relays | A call goes to |
 |---|---|
 | One refuses the connection or sends an invalid reply | the next relay, at once |
-| Two send invalid replies or permanent refusals, or all refuse the connection | the replicas too, at once |
+| Two send invalid replies or permanent refusals, or all refuse the connection | the replicas that do not refuse a grant, at once |
 | Both are silent | a third, of another datacenter, after 750 ms; four times as late if the call waits for a handshake |
 | They have no result, and f+1 replicas grant a dial | the replicas too, at once. That is within 5 s of the call's start, or 10 s if two replicas lie, under any load. |
 | They have no result, and at most f replicas refuse, as when UDP is blocked | the replicas that do not refuse, after 4 to 8 s for each of at most 30 relays that the host knows |

@@ -188,10 +188,10 @@ func (c *call) fallBackIfOverdue() {
 	})
 }
 
-// needsDialProbe reports whether the call has gone to the replicas only because those were silent. They may be down, and must
-// not be dialled by the whole fleet when they return.
+// needsDialProbe reports whether the call has gone to the replicas without their grants, because those were silent or the relays have
+// failed. After an outage that holds for the whole fleet.
 func (c *call) needsDialProbe() bool {
-	return c.relayed != nil && c.relayed.isOverdue && !c.scope.IsDeadlineFinal() && !c.set.isAdmitted()
+	return c.relayed != nil && !c.relayed.isBypassing && !c.scope.IsDeadlineFinal() && !c.set.isAdmitted()
 }
 
 // sendUnlessRefused dials the replica of attempt if that grants it or stays silent.

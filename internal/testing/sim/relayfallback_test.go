@@ -110,6 +110,27 @@ func TestOverdueCallDialsNoReplicaThatHasReturnedAndRefuses(t *testing.T) {
 	require(t, outcomes[0])
 }
 
+// In a cold restart a host may start before its relays listen.
+func TestHostWithoutRunningRelaysDialsOnlyReplicasThatGrantIt(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 0, 1)
+	client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head})
+	workload.Crash()
+	for _, r := range cluster.Relays {
+		r.Crash()
+	}
+	claimDialDecision(protocol.DialUnavailable, cluster.Replicas...)
+	var outcomes []error
+	client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", 0))}, func(_ *submit.Result, err error) { outcomes = append(outcomes, err) })
+	if require(t, cluster.RunFor(10*time.Second)); client.ReplicaDialCount > 0 {
+		t.Errorf("the host has dialled starting replicas %d times, expected 0", client.ReplicaDialCount)
+	}
+	for _, replica := range cluster.Replicas {
+		replica.ClaimedDialDecision = nil
+	}
+	require(t, cluster.RunUntil(15*time.Second, "the call has ended", func() bool { return len(outcomes) > 0 }))
+	require(t, outcomes[0])
+}
+
 // A replica's rate of grants bounds the hosts that leave their relays, however many calls each has and however long they wait.
 // Under contention no host has f+1 grants at once, so it must keep them.
 func TestHostLeavesItsRelaysOnceItHasCollectedEnoughGrants(t *testing.T) {
