@@ -402,8 +402,13 @@ var mutants = []mutant{
 	},
 	{
 		"a late acknowledgement sets the estimate of a member's clock", "internal/names/heartbeat/signer.go",
+		"max(round.createdAt, now-MaxAckDelay)", "round.createdAt",
+		"internal/names/heartbeat", "ForwarderCannotPostdate",
+	},
+	{
+		"a late acknowledgement counts", "internal/names/heartbeat/signer.go",
 		"now-round.createdAt > round.maxAckDelay || ", "",
-		"internal/replica/liveness", "ForwarderCanNeitherFakeADeliveryNorDelayAMark",
+		"internal/names/heartbeat", "LateAcknowledgementIsIgnored",
 	},
 	{
 		"a mirror stores a padded partial tile", "internal/log/logclient/tree.go",
