@@ -108,6 +108,12 @@ func TestManual(t *testing.T) {
 			}
 		}
 	})
+	c.runSubtest("TenantCannotPermitItselfExtraNames", func(c *cluster) {
+		c.requireShell("kubectl -n retail create rolebinding tenant --clusterrole admin --user tenant")
+		c.waitForCommand("kubectl -n retail auth can-i --as tenant create pods")
+		c.runShell(strings.Replace(c.getBlock("extra-names"), "kubectl", "kubectl --as tenant", 1)).Expect(1, "Forbidden")
+		c.requireShell(c.getBlock("extra-names"))
+	})
 	c.runSubtest("ControllerDependsOnNoRelay", func(c *cluster) {
 		_, process := c.findLeader()
 		if connections := c.requireShell(fmt.Sprint("nsenter -n -t ", process, " ss -Htn")); !strings.Contains(connections, ":8701") || strings.Contains(connections, ":7750") {
