@@ -60,8 +60,6 @@ type cluster struct {
 	forwardsDatagrams bool
 	// areHostsAhead is set while the replicas' clocks are behind.
 	areHostsAhead atomic.Bool
-	// heavyLoadCount counts the load probes that a replica has answered with a heavy load.
-	heavyLoadCount atomic.Int64
 	// observer is the runner's own client, which no partition affects.
 	observer *client.Client
 	// canLie holds the replicas that run as `septet-fleet liar`, which is honest until told otherwise.
@@ -148,7 +146,7 @@ func (c *cluster) insertProxy(name string) error {
 			return err
 		}
 		c.network.listeners = append(c.network.listeners, socket)
-		c.network.group.Go(func() { c.forwardDatagrams(socket, settings.Listen) })
+		c.network.group.Go(func() { forwardDatagrams(socket, settings.Listen) })
 	}
 	return os.WriteFile(path, encoded, 0o644)
 }

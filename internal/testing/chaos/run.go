@@ -109,7 +109,6 @@ func (r *runner) recordRun(ctx context.Context) error {
 		_, err := probeFile.WriteAt([]byte{0}, 0)
 		return errors.Join(err, probeFile.Sync())
 	})
-	go r.recordHeavyLoads(probeCtx)
 	// A production replica would lose its leadership to the restart that lets it lie.
 	for _, name := range r.replicaNames[:4] {
 		r.getProcess(name).Kill()

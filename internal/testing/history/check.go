@@ -148,7 +148,7 @@ func (c *checker) addRecord(record *Record) error {
 			o.head, o.loss, o.olderHead = definition.head, definition.loss, heads[event.OlderHeadID].head
 		case KindChain, KindCheckpoint, KindIssue, KindRegister, KindDeregister, KindRevoke, KindCRL, KindEntry:
 		case KindDNS, KindConsul, KindCredential, KindJWT, KindPresent, KindAbsent:
-		case KindOutage, KindDegraded, KindClock, KindLoss, KindRecovery, KindFault, KindStall, KindHeavyLoad, KindFailure:
+		case KindOutage, KindDegraded, KindClock, KindLoss, KindRecovery, KindFault, KindStall, KindFailure:
 		default:
 			return fmt.Errorf("line %d: unknown kind %q", i+2, event.Kind)
 		}
@@ -210,9 +210,6 @@ func (c *checker) describeViolation(source *observation, err error) string {
 		} else {
 			longestStall = max(longestStall, o.End.Sub(o.Start))
 		}
-	}
-	if slices.ContainsFunc(c.observations[KindHeavyLoad], func(o *observation) bool { return o.Start <= source.End && o.End >= source.Start.Add(-maxCRLDelay) }) {
-		text += "; a replica reported a heavy load"
 	}
 	if longestStall > 0 {
 		text += fmt.Sprintf("; machine stall of %v", longestStall)

@@ -62,15 +62,14 @@ const (
 
 // The kinds of events that describe the run. Text gives the cause.
 const (
-	KindOutage    Kind = "outage"     // no quorum could communicate
-	KindDegraded  Kind = "degraded"   // calls may fail: all calls, or those of Recorder
-	KindLoss      Kind = "loss"       // the admins gave up the entries from KeptSize on, which clients held in the interval
-	KindRecovery  Kind = "recovery"   // the admins signed a recovery with KeptSize and LostSize
-	KindClock     Kind = "clock"      // the clocks of all replicas were ahead by Offset
-	KindFault     Kind = "fault"      // a fault was injected; this excuses nothing
-	KindStall     Kind = "stall"      // the machine delayed a timer or an fsync; this excuses nothing
-	KindHeavyLoad Kind = "heavy-load" // a replica told a host to keep waiting for its relays; this excuses nothing
-	KindFailure   Kind = "failure"    // a replica exited by itself or did not recover
+	KindOutage   Kind = "outage"   // no quorum could communicate
+	KindDegraded Kind = "degraded" // calls may fail: all calls, or those of Recorder
+	KindLoss     Kind = "loss"     // the admins gave up the entries from KeptSize on, which clients held in the interval
+	KindRecovery Kind = "recovery" // the admins signed a recovery with KeptSize and LostSize
+	KindClock    Kind = "clock"    // the clocks of all replicas were ahead by Offset
+	KindFault    Kind = "fault"    // a fault was injected; this excuses nothing
+	KindStall    Kind = "stall"    // the machine delayed a timer or an fsync; this excuses nothing
+	KindFailure  Kind = "failure"  // a replica exited by itself or did not recover
 )
 
 // An Event is one line of a record. A call was made after Start and had returned by End.

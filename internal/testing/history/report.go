@@ -101,9 +101,6 @@ func (r *Report) WriteText(output io.Writer) {
 	if r.EventCounts[KindCredential] > 0 {
 		fmt.Fprintf(output, "agents: max staleness with TTL %.3f s; max CRL delay with a quorum %.3f s\n", r.MaxAgentStaleness.Seconds(), r.MaxCRLDelay.Seconds())
 	}
-	if r.EventCounts[KindHeavyLoad] > 0 {
-		fmt.Fprintf(output, "a replica answered a probe with a heavy load in %d seconds\n", r.EventCounts[KindHeavyLoad])
-	}
 	if r.EventCounts[KindLoss] > 0 {
 		fmt.Fprintf(output, "%d signed losses dropped %d confirmed writes\n", r.EventCounts[KindLoss], r.LostWriteCount)
 	}
