@@ -14,6 +14,9 @@ import (
 // clientTimeSlice is how long the loop starts clients' callbacks before it returns to the others.
 const clientTimeSlice = 500 * time.Microsecond
 
+// bulkTimeSlice is the least time for which a worker starts bulk jobs before it yields its processor.
+const bulkTimeSlice = time.Millisecond
+
 // A Loop is the production Scheduler.
 type Loop struct {
 	wakeup chan struct{}
@@ -31,7 +34,9 @@ type Loop struct {
 	clientCalls fairshare.Queue[func()]
 	bulkJobs    []func()
 	idleWorkers int
-	stopped     bool
+	// isWorkerStarting is set from the creation of a bulk worker until it runs.
+	isWorkerStarting bool
+	stopped          bool
 }
 
 // NewLoop returns a Loop that queues callbacks until Run is called.
@@ -182,18 +187,28 @@ func (l *Loop) Go(class Class, work, done func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.bulkJobs = append(l.bulkJobs, job)
-	if l.idleWorkers > 0 {
-		l.idleWorkers--
+	l.startWorkerIfNeeded()
+}
+
+// startWorkerIfNeeded needs the mutex. Each worker starts the next once it runs, so jobs spread over free processors, and
+// stay with one goroutine and its caches while there are none. See journal/where-a-storms-time-goes.md.
+func (l *Loop) startWorkerIfNeeded() {
+	if len(l.bulkJobs) > 0 && l.idleWorkers > 0 && !l.isWorkerStarting {
+		l.idleWorkers, l.isWorkerStarting = l.idleWorkers-1, true
 		l.active.Go(l.runBulkJobs)
 	}
 }
 
 // runBulkJobs lets the loop and the network readers run between jobs. Long work takes a time slice at each such yield, so
 // the next one is due only after as long as the last has taken. Otherwise that work would leave it one job per slice.
+// Short jobs yield once in bulkTimeSlice.
 func (l *Loop) runBulkJobs() {
-	var nextYieldAt time.Time
-	for {
+	nextYieldAt := time.Now().Add(bulkTimeSlice)
+	for isFirstJob := true; ; isFirstJob = false {
 		l.mutex.Lock()
+		if isFirstJob {
+			l.isWorkerStarting = false
+		}
 		if len(l.bulkJobs) == 0 {
 			l.idleWorkers++
 			l.mutex.Unlock()
@@ -201,11 +216,12 @@ func (l *Loop) runBulkJobs() {
 		}
 		job := l.bulkJobs[0]
 		l.bulkJobs[0], l.bulkJobs = nil, l.bulkJobs[1:]
+		l.startWorkerIfNeeded()
 		l.mutex.Unlock()
 		job()
 		if yieldedAt := time.Now(); !yieldedAt.Before(nextYieldAt) {
 			runtime.Gosched()
-			nextYieldAt = yieldedAt.Add(2 * time.Since(yieldedAt))
+			nextYieldAt = yieldedAt.Add(2*time.Since(yieldedAt) + bulkTimeSlice)
 		}
 	}
 }

@@ -71,3 +71,23 @@ func BenchmarkBulkJobsBesideLongWork(b *testing.B) {
 	cancel()
 	background.Wait()
 }
+
+// Each job waits until all have started, so the test ends only if every worker starts the next.
+func TestBulkJobsUseAllWorkers(t *testing.T) {
+	const workerCount = 3
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(workerCount + 1))
+	loop := NewLoop()
+	for range 100 {
+		var started, finished sync.WaitGroup
+		started.Add(workerCount)
+		finished.Add(workerCount)
+		for range workerCount {
+			loop.Go(Bulk, func() {
+				started.Done()
+				started.Wait()
+				finished.Done()
+			}, nil)
+		}
+		finished.Wait()
+	}
+}
