@@ -40,8 +40,9 @@ func CheckApprovals(admins *schema.Admins, message []byte, approvals []schema.Ap
 	return nil
 }
 
-// verifier is shared by all chains, so that a process has one table for each member and root.
-var verifier edsig.StrictVerifier
+// The verifiers are shared by all chains, so that a process has one table for each member and root. A root signs
+// every certificate, and a member only one head for many.
+var verifier, rootVerifier = edsig.StrictVerifier{}, edsig.StrictVerifier{UsesWideTables: true}
 
 // isValidSignature applies the rule of crypto/ed25519, which stock clients apply too.
 func isValidSignature(key schema.PublicKey, message []byte, signature schema.Signature) bool {

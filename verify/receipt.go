@@ -149,7 +149,7 @@ func checkSignedContent(expectedHash schema.Hash, root *x509.Certificate, tbs, s
 	if len(key) != ed25519.PublicKeySize {
 		return invalid.Errorf("check the root's signature: its key is a %T, expected an Ed25519 key", root.PublicKey)
 	}
-	if len(signature) != ed25519.SignatureSize || !isValidSignature(schema.PublicKey(key), tbs, schema.Signature(signature)) {
+	if len(signature) != ed25519.SignatureSize || !rootVerifier.Verify(schema.PublicKey(key), tbs, schema.Signature(signature)) {
 		return invalid.Errorf("check the root's signature: Ed25519 verification failure")
 	}
 	return nil

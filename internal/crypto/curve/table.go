@@ -1,13 +1,14 @@
 package curve
 
 import (
-	"sync"
+	"runtime"
+"sync"
 
 	"filippo.io/edwards25519"
 )
 
-// The windows of a Table, which takes 105 kB, and of the one for the base point, which takes 528 kB.
-const tableWidth, publicBaseWidth = 5, 8
+// The windows of a Table, which takes 105 kB, and of a wide one, which takes 528 kB.
+const tableWidth, wideTableWidth = 5, 8
 
 // A Table holds the multiples of one public point with which a product needs no doubling.
 type Table struct {
@@ -16,10 +17,13 @@ type Table struct {
 	multiples []addend
 }
 
-var getPublicBaseTable = sync.OnceValue(func() *Table { return newTable(basePoint, publicBaseWidth) })
+var getPublicBaseTable = sync.OnceValue(func() *Table { return NewWideTable(&basePoint) })
 
 // NewTable returns the Table of point.
 func NewTable(point *Point) *Table { return newTable(*point, tableWidth) }
+
+// NewWideTable returns a Table of point that takes five times the memory, and 32 additions for 51.
+func NewWideTable(point *Point) *Table { return newTable(*point, wideTableWidth) }
 
 func newTable(point Point, width int) *Table {
 	multiples := make([]Point, 0, countDigits(width)<<(width-1))
@@ -46,12 +50,24 @@ func (t *Table) CombineWithBase(scalar, baseScalar *edwards25519.Scalar) Point {
 	return sum
 }
 
+// addProduct loads all addends before it uses any, so that their cache misses overlap.
 func (t *Table) addProduct(sum *Point, scalar *edwards25519.Scalar) {
-	digits := newScalarBits(scalar)
-	var completed completedPoint
+	var terms [(digitBits + tableWidth - 1) / tableWidth]struct {
+		multiple  *addend
+		isNegated bool
+	}
+	digits, termCount := newScalarBits(scalar), 0
+	var loaded byte
 	for i := range countDigits(t.width) {
 		if digit := digits.getSignedDigit(i, t.width); digit != 0 {
-			sum.setCompleted(completed.add(sum, &t.multiples[i<<(t.width-1)+max(digit, -digit)-1], digit < 0))
+			multiple := &t.multiples[i<<(t.width-1)+max(digit, -digit)-1]
+			terms[termCount].multiple, terms[termCount].isNegated = multiple, digit < 0
+			loaded, termCount = loaded|multiple.yPlusX[0]|multiple.t2D[0]|multiple.z2[len(multiple.z2)-1], termCount+1
 		}
+	}
+	runtime.KeepAlive(loaded)
+	var completed completedPoint
+	for _, term := range terms[:termCount] {
+		sum.setCompleted(completed.add(sum, term.multiple, term.isNegated))
 	}
 }

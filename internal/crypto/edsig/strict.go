@@ -15,6 +15,8 @@ const (
 	// minTableUseCount is the check of a key from which it has a table. The first table costs a process as much
 	// as 30 checks, which a command that verifies one receipt must not pay.
 	minTableUseCount = 16
+	// minWideTableUseCount is the same for the table of a verifier with UsesWideTables, which costs 200 checks.
+	minWideTableUseCount = 1024
 	// maxKeyCount covers two memberships with their roots, in 105 kB each.
 	maxKeyCount = 2*schema.MaxMembers + 2*schema.MaxSigningRoots
 )
@@ -22,14 +24,17 @@ const (
 // A StrictVerifier checks many signatures of a few keys, with a table for each key. Unlike the function Verify,
 // it accepts exactly what crypto/ed25519 accepts. The zero value is ready to use, and it is safe for concurrent use.
 type StrictVerifier struct {
+	// UsesWideTables saves a quarter of the time for 528 kB, for each key that is used very often. It must not change after a check.
+	UsesWideTables bool
+
 	mutex sync.Mutex
 	keys  map[schema.PublicKey]*usedKey
 }
 
 type usedKey struct {
 	useCount int
-	// getNegatedTable returns nil if the key is not on the curve.
-	getNegatedTable func() *curve.Table
+	// These return nil if the key is not on the curve.
+	getNegatedTable, getNegatedWideTable func() *curve.Table
 }
 
 // Verify reports whether signature is a valid signature of message by key.
@@ -62,21 +67,28 @@ func (v *StrictVerifier) findNegatedTable(key schema.PublicKey) *curve.Table {
 		used = newUsedKey(key)
 		v.keys[key] = used
 	}
-	used.useCount = min(used.useCount+1, minTableUseCount)
-	hasTable := used.useCount == minTableUseCount
+	useCount := min(used.useCount+1, minWideTableUseCount)
+	used.useCount = useCount
 	v.mutex.Unlock()
-	if !hasTable {
+	switch {
+	case useCount < minTableUseCount:
 		return nil
+	case useCount == minWideTableUseCount && v.UsesWideTables:
+		return used.getNegatedWideTable()
+	default:
+		return used.getNegatedTable()
 	}
-	return used.getNegatedTable()
 }
 
 func newUsedKey(key schema.PublicKey) *usedKey {
-	return &usedKey{getNegatedTable: sync.OnceValue(func() *curve.Table {
-		var point curve.Point
-		if point.SetBytes(key) != nil {
-			return nil
-		}
-		return curve.NewTable(point.Negate(&point))
-	})}
+	buildOnce := func(newTable func(*curve.Point) *curve.Table) func() *curve.Table {
+		return sync.OnceValue(func() *curve.Table {
+			var point curve.Point
+			if point.SetBytes(key) != nil {
+				return nil
+			}
+			return newTable(point.Negate(&point))
+		})
+	}
+	return &usedKey{getNegatedTable: buildOnce(curve.NewTable), getNegatedWideTable: buildOnce(curve.NewWideTable)}
 }

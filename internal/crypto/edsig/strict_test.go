@@ -18,8 +18,8 @@ import (
 
 // A comparison checks a StrictVerifier against crypto/ed25519.
 type comparison struct {
-	verifier      edsig.StrictVerifier
-	acceptedCount int
+	verifier, wideVerifier edsig.StrictVerifier
+	acceptedCount          int
 }
 
 func (c *comparison) checkSignature(t *testing.T, key, message, signature []byte) {
@@ -28,11 +28,14 @@ func (c *comparison) checkSignature(t *testing.T, key, message, signature []byte
 	if new(edsig.StrictVerifier).Verify(schema.PublicKey(key), message, schema.Signature(signature)) != expected {
 		t.Fatalf("first Verify(%x, %x, %x) is %t, expected %t", key, message, signature, !expected, expected)
 	}
-	if _, err := new(edwards25519.Point).SetBytes(key); c.verifier.BuildTable(schema.PublicKey(key)) != (err == nil) {
-		t.Fatalf("key %x, whose decoding error is %v, must have a table exactly if it decodes", key, err)
-	}
-	if c.verifier.Verify(schema.PublicKey(key), message, schema.Signature(signature)) != expected {
-		t.Fatalf("Verify(%x, %x, %x) is %t, expected %t", key, message, signature, !expected, expected)
+	c.wideVerifier.UsesWideTables = true
+	for _, verifier := range []*edsig.StrictVerifier{&c.verifier, &c.wideVerifier} {
+		if _, err := new(edwards25519.Point).SetBytes(key); verifier.BuildTable(schema.PublicKey(key)) != (err == nil) {
+			t.Fatalf("key %x, whose decoding error is %v, must have a table exactly if it decodes", key, err)
+		}
+		if verifier.Verify(schema.PublicKey(key), message, schema.Signature(signature)) != expected {
+			t.Fatalf("Verify(%x, %x, %x) is %t with UsesWideTables %t, expected %t", key, message, signature, !expected, verifier.UsesWideTables, expected)
+		}
 	}
 	if expected {
 		c.acceptedCount++
