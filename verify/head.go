@@ -71,13 +71,6 @@ func CheckConsistency(older, newer schema.Tree, proof schema.Proof) error {
 // maxTreeSize is the largest size for which package tlog's arithmetic does not overflow.
 const maxTreeSize = 1 << 62
 
-func checkInclusion(tree schema.Tree, index int64, entry []byte, proof schema.Proof) error {
-	if tree.Size > maxTreeSize || tlog.CheckRecord(tlog.RecordProof(proof), tree.Size, tree.Root, index, tlog.RecordHash(entry)) != nil {
-		return invalid.Errorf("proof does not show the entry at index %d of the tree of size %d", index, tree.Size)
-	}
-	return nil
-}
-
 func (c *Chain) verifyHead(head *schema.Head, authority *schema.Authority) error {
 	membership, err := c.Membership(head.Seal.Epoch)
 	if err != nil {
