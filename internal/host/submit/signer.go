@@ -16,9 +16,9 @@ import (
 const (
 	// minBacklog is the number of unanswered requests from which further ones wait to share a signature.
 	minBacklog = 4
-	// The wait ends when the backlog has drained below minBacklog, or after delayPerRequest for each of its
-	// requests, up to maxSigningDelay.
-	delayPerRequest, maxSigningDelay = 5 * time.Millisecond, 250 * time.Millisecond
+	// The wait ends when the backlog has drained below minBacklog, or below a number of waiting requests that fills a
+	// signature. It lasts at most delayPerRequest for each request of the backlog, and at most maxSigningDelay.
+	delayPerRequest, maxSigningDelay = 5 * time.Millisecond, time.Second
 )
 
 // A requestSigner signs requests off the loop. It signs the certificate requests behind a backlog together, which
@@ -79,7 +79,11 @@ func (s *requestSigner) signIssue(request *schema.Request, author ed25519.Privat
 }
 
 func (s *requestSigner) finishRequest() {
-	if s.unansweredCount--; s.unansweredCount < minBacklog && s.pending != nil {
+	s.unansweredCount--
+	if s.pending == nil {
+		return
+	}
+	if waitingCount := len(s.pending.requests); s.unansweredCount < minBacklog || waitingCount >= max(s.unansweredCount, schema.MaxRequestsPerSignature) {
 		s.signPending()
 	}
 }

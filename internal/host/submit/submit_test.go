@@ -63,6 +63,12 @@ func TestOnlyRequestsBehindABacklogWaitToShareASignature(t *testing.T) {
 	clock.RunFor(maxSigningDelay)
 	expectSignatures(signed, 2, 1)
 	expectSignatures(afterRotation, 2, 1)
+
+	signed = startSigning(2, signer.unansweredCount-2)
+	signer.finishRequest()
+	expectSignatures(signed, 0, 0)
+	signer.finishRequest() // The replicas must not run out of this host's requests.
+	expectSignatures(signed, 48, 2)
 }
 
 func TestOnlyAnIdleHostRenewsItsEnrolment(t *testing.T) {
