@@ -12,7 +12,7 @@ func TestMultiplyBaseAllMatchesLibrary(t *testing.T) {
 	for _, scalar := range generateScalars(2000) {
 		scalars = append(scalars, *scalar)
 	}
-	for _, groupLength := range []int{3, 9, 64} {
+	for _, groupLength := range []int{3, 6, 9, 64} {
 		for group := range slices.Chunk(scalars, groupLength) {
 			for i, product := range MultiplyBaseAll(group) {
 				checkPoint(t, "product", product, new(edwards25519.Point).ScalarBaseMult(&group[i]))

@@ -58,8 +58,6 @@ func mul(x *archsimd.Uint64x4, y archsimd.Uint32x8) archsimd.Uint64x4 {
 
 // multiply sets h to f·g with magnitude 1. It may alias both, whose magnitudes must be at most 3, so that
 // no factor exceeds 32 bits and no sum 64. The upper halves of the lanes of f are ignored.
-//
-// The columns are unrolled because the compiler spills the vectors that a loop carries.
 func (m *laneMultiplier) multiply(h, f, g *laneElement) {
 	p, d, nineteen := &m.plain, &m.doubled, m.nineteen.AsUint32x8()
 	p[9], d[9] = g[0], g[0]
@@ -82,6 +80,13 @@ func (m *laneMultiplier) multiply(h, f, g *laneElement) {
 	p[17], p[7], d[17], d[7] = x, y, x, y
 	x, y = g[9], mul(&g[9], nineteen)
 	p[18], p[8], d[18], d[8] = x, y, x.Add(x), y.Add(y)
+	m.multiplyAgain(h, f)
+}
+
+// multiplyAgain is multiply with the g of the last call. The columns are unrolled because the compiler spills the
+// vectors that a loop carries.
+func (m *laneMultiplier) multiplyAgain(h, f *laneElement) {
+	p, d := &m.plain, &m.doubled
 	f0, f1, f2, f3, f4 := f[0].AsUint32x8(), f[1].AsUint32x8(), f[2].AsUint32x8(), f[3].AsUint32x8(), f[4].AsUint32x8()
 	f5, f6, f7, f8, f9 := f[5].AsUint32x8(), f[6].AsUint32x8(), f[7].AsUint32x8(), f[8].AsUint32x8(), f[9].AsUint32x8()
 	var sum, carry archsimd.Uint64x4

@@ -4,6 +4,6 @@ package curve
 
 import "filippo.io/edwards25519"
 
-const hasLanes, laneCount = false, 4
+const hasLanes, baseGroupSize = false, 8
 
 func multiplyBaseLanes([]Point, []edwards25519.Scalar) { panic("curve: this build has no vector code") }

@@ -2,7 +2,7 @@ package curve
 
 import (
 	"runtime"
-"sync"
+	"sync"
 
 	"filippo.io/edwards25519"
 )
