@@ -11,12 +11,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
-// A Burst is a Storm whose requests all start at once. Its RequestsPerSecond and Duration are unused.
+// warmUpRequestCount requests precede a Burst, and fill the commitment pools.
+const warmUpRequestCount = 8000
+
+// A Burst is a Storm whose requests all start at once. So does its Fault, and its other times and rates are unused.
 type Burst struct {
 	Storm
 	RequestCount int
@@ -24,42 +28,58 @@ type Burst struct {
 	CoreCount float64
 }
 
-// Run writes the rate between 30% and 80% of the certificates, and what each correct replica has waited for meanwhile.
+// Run writes a timeline, the rate between 30% and 80% of the certificates, and what each correct replica has waited for meanwhile.
 func (b Burst) Run(output io.Writer) error {
 	b.RequestsPerSecond = 3 * b.HostCount // Each host gets a key of its own.
-	c, hosts, err := b.startCluster()
+	healthy := b.Storm
+	healthy.Fault = ""
+	c, hosts, err := healthy.startCluster()
 	if err != nil {
 		return err
 	}
 	c.CoreCount = b.CoreCount
-	if err := c.RunFor(warmUpDuration + b.FaultDelay + time.Second); err != nil {
-		return err
-	}
 	leafKey, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), c.GenerateKey().Seed())
 	if err != nil {
 		return err
 	}
-	publicKeyInfo := testutil.Must(x509.MarshalPKIXPublicKey(leafKey.Public()))
-	start, completedCount := c.Now(), 0
-	for number := range b.RequestCount {
-		host := hosts[number%len(hosts)]
-		issue := host.buildStormIssue(fmt.Sprint("service-", number/25), number)
-		issue.PublicKeyInfo = publicKeyInfo
-		host.submitValid(issue, []ed25519.PrivateKey{host.Key}, func() { completedCount++ })
+	publicKeyInfo, completedCount := testutil.Must(x509.MarshalPKIXPublicKey(leafKey.Public())), 0
+	submitRequests := func(service string, count int) {
+		completedCount = 0
+		for number := range count {
+			host := hosts[number%len(hosts)]
+			issue := host.buildStormIssue(fmt.Sprint(service, number/25), number)
+			issue.PublicKeyInfo = publicKeyInfo
+			host.submitValid(issue, []ed25519.PrivateKey{host.Key}, func() { completedCount++ })
+		}
 	}
+	submitRequests("earlier-", warmUpRequestCount)
+	if err := c.RunUntil(time.Minute, "the warm-up has ended", func() bool { return completedCount == warmUpRequestCount }); err != nil {
+		return err
+	}
+	if err := c.RunFor(5 * time.Second); err != nil {
+		return err
+	}
+	b.injectFault(c)
+	submitRequests("service-", b.RequestCount)
+	start, previousCount, previous := c.Now(), 0, c.sampleReplicas()
+	sched.Every(c.clock, time.Second, func() {
+		current := c.sampleReplicas()
+		fmt.Fprintf(output, "%v: %d certificates; r7 %s\n", c.Now()-start, completedCount-previousCount, current[6].describeSince(&previous[6], time.Second))
+		previousCount, previous = completedCount, current
+	})
 	var samples [][]replicaSample
 	var times []time.Duration
-	for _, percent := range []int{1, 30, 80, 100} {
+	for _, percent := range []int{30, 80, 100} {
 		if err := c.RunUntil(time.Minute, "the burst proceeds", func() bool { return completedCount >= b.RequestCount*percent/100 }); err != nil {
 			return err
 		}
 		samples, times = append(samples, c.sampleReplicas()), append(times, c.Now()-start)
-		fmt.Fprintf(output, "%d%% after %.2f s; ", percent, (c.Now() - start).Seconds())
+		fmt.Fprintf(output, "%d%% after %.2f s\n", percent, (c.Now() - start).Seconds())
 	}
-	fmt.Fprintf(output, "%.0f a second\n", float64(b.RequestCount)/2/(times[2]-times[1]).Seconds())
+	fmt.Fprintf(output, "%.0f a second\n", float64(b.RequestCount)/2/(times[1]-times[0]).Seconds())
 	for index, replica := range c.Replicas {
 		if !slices.Contains(b.FaultyReplicas, replica.Name) {
-			fmt.Fprintln(output, replica.Name, samples[2][index].describeSince(&samples[1][index], times[2]-times[1]))
+			fmt.Fprintln(output, replica.Name, samples[1][index].describeSince(&samples[0][index], times[1]-times[0]))
 		}
 	}
 	return nil
