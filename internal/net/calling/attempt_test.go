@@ -322,3 +322,15 @@ func TestChangeOfRankAddsNoFourthAttempt(t *testing.T) {
 	f.RunFor(time.Second)
 	f.expectEqual("optional attempt count", f.sumCounts().optionalCount, 2)
 }
+
+func TestOnlyCallsThatAReplicaCanTakeWaitForItsWindow(t *testing.T) {
+	for _, replicaCount := range []int{1, 3} {
+		f := newConnectedFixture(t)
+		setBehaviour(f.replicas, serveUnderLoad(time.Minute))
+		f.startRequests(replicaCount * calling.MaxAttemptsPerReplica)
+		f.RunFor(12 * roundTrip) // Each window doubles nine times.
+		for rank, r := range f.replicas {
+			f.expectEqual("required attempt count", r.requiredCount, calling.MaxAttemptsPerReplica*min(max(replicaCount-rank, 0), 1))
+		}
+	}
+}

@@ -176,7 +176,7 @@ func (c *Caller[K]) dispatchAttempts() {
 // startRequiredAttempts serves queue in order, and returns the part that must wait.
 func (c *Caller[K]) startRequiredAttempts(queue []*Call[K], ranked []*replicaState[K]) []*Call[K] {
 	for index, call := range queue {
-		if call.needsRequiredAttempt() && !c.startRequiredAttempt(call, ranked) {
+		if call.needsRequiredAttempt() && !c.startRequiredAttempt(call, ranked, len(queue)-index) {
 			return queue[index:]
 		}
 		queue[index], call.isQueued = nil, false
@@ -185,8 +185,8 @@ func (c *Caller[K]) startRequiredAttempts(queue []*Call[K], ranked []*replicaSta
 }
 
 // startRequiredAttempt reports whether it has. An urgent call does not wait for the dial of a better replica than
-// the one that is connected, but goes to both.
-func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K]) bool {
+// the one that is connected, but goes to both. Of queuedCount calls, only as many wait for a replica's window as that replica can take.
+func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K], queuedCount int) bool {
 	candidates := call.orderCandidates(ranked)
 	if index := slices.IndexFunc(candidates, c.isConnected); index > 0 && call.isUrgent() && !call.isRetry() {
 		call.startAttempt(candidates[index], false)
@@ -196,7 +196,12 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 		return true
 	}
 	r := c.chooseReplica(call, candidates, false)
-	for r != nil && !call.isUrgent() && c.isWindowStuck(r) {
+	for r != nil && !call.isUrgent() && !r.hasOpenWindow() {
+		if !c.isWindowStuck(r) {
+			if queuedCount -= MaxAttemptsPerReplica - len(r.attempts); queuedCount <= 0 {
+				break
+			}
+		}
 		candidates = slices.DeleteFunc(candidates, func(other *replicaState[K]) bool { return other == r || !c.isConnected(other) })
 		r = c.chooseReplica(call, candidates, false)
 	}
