@@ -56,7 +56,7 @@ const interactiveWindow = 1024
 
 var limitsByLane = [LaneCount]laneLimits{
 	BulkLane: {
-		class: sched.Bulk, maxWaiters: 1 << 18, window: 2048, minPoolSize: 8, maxPoolSize: 2048,
+		class: sched.Bulk, maxWaiters: 1 << 18, window: 4096, minPoolSize: 8, maxPoolSize: 2048,
 		maxNonceBlocks: 1024, maxJobs: 6, nonceCost: 400 * time.Microsecond, shareCost: -200 * time.Microsecond,
 	},
 	InteractiveLane: {

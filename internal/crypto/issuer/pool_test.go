@@ -23,15 +23,15 @@ func TestPoolsFollowAStormOfSeveralTimesTheirSizeWithTwoMembersDead(t *testing.T
 		}
 		return 0
 	}
-	const windowCount = 4
-	c.signTargets(1, BulkLane, c.createTargets(windowCount*lane.window)...)
+	const poolCount = 4
+	c.signTargets(1, BulkLane, c.createTargets(poolCount*lane.maxPoolSize)...)
 	c.waitForSignatures()
-	// Only the first window waits for its nonces.
-	if latency, expected := c.getLatency(100), (2*windowCount+2)*2*oneWayDelay; latency > expected {
+	// Only the first pool waits for its nonces.
+	if latency, expected := c.getLatency(100), (2*poolCount+2)*2*oneWayDelay; latency > expected {
 		t.Errorf("the storm took %v, expected at most %v", latency, expected)
 	}
 	c.clock.RunFor(10 * time.Second)
-	if expected := windowCount*lane.window + lane.maxPoolSize; nonceCount > expected {
+	if expected := poolCount*lane.maxPoolSize + lane.maxPoolSize; nonceCount > expected {
 		t.Errorf("member 3 has computed %d nonces, expected at most %d", nonceCount, expected)
 	}
 }
