@@ -55,10 +55,40 @@ A replica's diff of two versions for the mirrors takes 3.7 s of that. Reading 16
 | A sweep by service, whose endpoints share their paths | It hashes about a quarter as much, but reads every instance, and can start only after the last mark. |
 | One leaf that withdraws a datacenter | One surviving host disables it. |
 
+## The leader bounds the slots in flight
+
+No window of an entry replica bounds the queued endpoints, since every slot takes its budget of them. With a slow member the leader filled all 16 slots at its longest spacing, so a commit took 2 s, and the entry windows shrank to their base.
+
+While endpoints are queued, the leader now keeps 3 to 16 slots above the committed head. It starts with 4, and each commit moves that number toward a latency of 250 ms and two and a half round trips. It starts when it proposes a mark of 64 or more
+incarnations, because it proposes a dozen further slots before it has executed that mark. A batch of 1,024 requests is not held, so the adoptions of a cold restart do not slow its certificates.
+
+I had rejected this because the leader monitor would replace such a leader. That was wrong: the monitor's deadline grows three times as fast as the age of an uncommitted slot, and the leader holds only behind such slots.
+
+| Option | Why it lost |
+|---|---|
+| The leader chooses each slot's budget, and the seal records it | The slowest member's time for each endpoint is the same, so the withdrawal ends no sooner. It changes the seal, and lets a faulty leader slow the withdrawal without a complaint. |
+| Only a slot without requests gets the whole budget | The same, with twice the slots. |
+| A spacing without its bound of 60 ms | It reacts after 16 slots are in flight, and stays long for seconds after any stall. |
+| A watched request is never held | Any faulty member could then switch the bound off. |
+
+    GOEXPERIMENT=simd go run ./internal/testing/sim/burst -hosts 300 -requests 14000 -relays 1 -faulty r4,r5 -lost-endpoints 70000 -slowdown 1.2
+
+That withdraws 70,000 endpoints beside 1,000 requests a second, with a member of the quorum that takes 118 ms for a slot. One seed:
+
+| | Withdrawal | p90 | p99 | Slowest | View changes |
+|---|---|---|---|---|---|
+| Before | 4.6 s | 1,012 ms | 1,304 ms | 1,478 ms | 0 |
+| After | 4.7 s | 542 ms | 760 ms | 931 ms | 0 |
+
+At the full size (b1f17fce, one run), r2's machine took twice as long for a slot as the others', and the lost region held the leader. The p99 was 1,082 ms, no lookup was refused, and the last endpoint left DNS after 33.3 s.
+
+**Two faults of the first version,** neither of which reached main. The padding of an admin recovery counted as slots in flight, so queued endpoints held its first batch for good; a second reader found that. And the search for a mark read requests that were still being verified, which the simulator's twins found.
+
+**What stands in the way of 30 s.** The first mark commits after 18.3 s, and the last change needs 2 s to reach every resolver. That leaves 9.7 s for 186 slots, or 52 ms each. In that run r2 ran and sealed for 47% and 46% of the 40 s, and the others for 22 to 30%.
+So the quorum's slowest member needed about 70 ms for a slot, and no pacing helps. On r3, the lost endpoints cost about 2.7 s to run, 5 s to hash, and 2.3 s to list for the relays.
+
 ## Open
 
-- A fixed budget does not suit a slow member of the quorum. In the last run only 8 slots a second committed, the pipeline was full again, and the entry replicas' windows shrank to 60 requests a slot.
-  That run does not separate the larger budget from the slower machine. The leader should choose each slot's budget by its commit latency, above a minimum, and the seal should record it.
-- An endpoint still costs a replica and each relay two or three paths of the name trie. Only a filter in the resolvers removes that from the 30 s.
+- An endpoint still costs a replica and each relay two or three paths of the name trie. Only a filter in the resolvers removes that from the 30 s, and only that can meet them with a slow member.
 - The return of a region has run only in the simulator: one request for each process, and about one dial for every second host. A cut-off host dials the unreachable members 25 times a minute, and the dials that are pending at the return complete together.
   The generator's hosts would first have to notice their marks, which the zeros in their datagrams' answers could tell them.

@@ -22,6 +22,8 @@ type fixture struct {
 	quorumRefusal *schema.Refusal
 	roundTrip     time.Duration
 	forwarded     []*ordering.Request
+	// longestForward is the most requests of one call.
+	longestForward int
 	// replies omits each protocol.Accepted.
 	replies []protocol.Message
 }
@@ -30,7 +32,7 @@ func (f *fixture) GetHead() *schema.Head        { return f.head }
 func (*fixture) IsResendDue(time.Duration) bool { return false }
 
 func (f *fixture) ForwardRequests(requests []*ordering.Request, _ bool) {
-	f.forwarded = append(f.forwarded, requests...)
+	f.forwarded, f.longestForward = append(f.forwarded, requests...), max(f.longestForward, len(requests))
 }
 
 func newFixture(t *testing.T) *fixture {

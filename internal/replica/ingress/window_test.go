@@ -1,0 +1,50 @@
+package ingress
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/replica/peers"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/testing/envtest"
+)
+
+func TestUnexecutedWindowGrowsWithTheRateAndTheDistance(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip time.Duration
+		expected  int
+	}{{0, unexecutedPerMember}, {70 * time.Millisecond, admission.MaxWindowCost}} {
+		f := newFixture(t)
+		f.roundTrip, f.frontend.Peers = test.roundTrip, loadedPeers{&f.Peers}
+		for range 8000 {
+			f.frontend.windowLimit.ObserveAnswer(f.Clock.Now(), time.Millisecond, 0)
+		}
+		request := f.Source.SignEnroll("host")
+		for number := range 2 * admission.MaxWindowCost {
+			encoded := fmt.Append(nil, number)
+			s := f.frontend.addSubmission(encoded, sha256.Sum256(encoded), &waiter{payer: admission.Payer{Account: admission.Account(encoded)}})
+			s.Verified, s.admitted = state.VerifiedRequest{Request: request}, true
+			f.frontend.queueSubmission(s)
+		}
+		f.frontend.fillWindow()
+		f.Clock.RunFor(time.Second)
+		if len(f.forwarded) != test.expected || f.longestForward > peermsg.MaxForwardedRequests {
+			t.Errorf("with round trips of %v, %d requests are forwarded and %d at once, expected %d and at most %d", test.roundTrip, len(f.forwarded), f.longestForward, test.expected, peermsg.MaxForwardedRequests)
+		}
+		if times := f.frontend.GetWindowTimes(); times[limitedByUnexecuted]+times[limitedByCost] != time.Second {
+			t.Errorf("the window's times are %v, expected 1s at a limit of the unexecuted requests", times)
+		}
+	}
+}
+
+// loadedPeers are six members with the backlog of this one.
+type loadedPeers struct{ *envtest.Peers }
+
+func (loadedPeers) ListResponsiveMembers() []*peers.Peer {
+	return slices.Repeat([]*peers.Peer{{Announced: peermsg.Announce{Load: 2 * admission.MaxWindowCost}}}, 6)
+}
