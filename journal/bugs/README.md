@@ -377,6 +377,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [One stale replica failed a call if the host's clock was behind](client/requests-wrong-clock-stale-head.md)
 - [Records for the WAL grew without bound while its disk hung](client/unwritten-records-unbounded.md)
 - [Watch and the gRPC resolver missed the local endpoints of a large service](client/watch-misses-local-endpoints.md)
+- [After an outage a call retried the dead replicas for as long again](client/retries-favour-dead-replicas.md)
 
 ## Lookups and relays
 

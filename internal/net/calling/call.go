@@ -176,19 +176,23 @@ func (c *Call[K]) isEligible(r *replicaState[K]) bool {
 	return c.findAttempt(r) == nil && (failure == nil || c.caller.awaitTime(failure.retryAt))
 }
 
-// orderCandidates starts ranked at FirstRank, and puts first the replicas that have failed the call
-// least often. Among those that have failed any call since its start, retries take turns.
+// orderCandidates starts ranked at FirstRank, and puts first the replicas that have not failed the call, and last those whose
+// permanent refusal it has. Among those that have failed any call since its start, retries take turns.
 func (c *Call[K]) orderCandidates(ranked []*replicaState[K]) []*replicaState[K] {
 	first := c.FirstRank % len(ranked)
 	candidates := slices.Concat(ranked[first:], ranked[:first])
-	countFailures := func(r *replicaState[K]) int {
-		if failure := c.findFailure(r); failure != nil {
-			return failure.count
+	getFailureClass := func(r *replicaState[K]) int {
+		switch failure := c.findFailure(r); {
+		case failure == nil || failure.count == 0:
+			return 0
+		case isPermanentRefusal(failure.err):
+			return 2
+		default:
+			return 1
 		}
-		return 0
 	}
 	slices.SortStableFunc(candidates, func(a, b *replicaState[K]) int {
-		return cmp.Or(countFailures(a)-countFailures(b), cmp.Compare(max(a.failedAt, c.startedAt), max(b.failedAt, c.startedAt)))
+		return cmp.Or(getFailureClass(a)-getFailureClass(b), cmp.Compare(max(a.failedAt, c.startedAt), max(b.failedAt, c.startedAt)))
 	})
 	return candidates
 }

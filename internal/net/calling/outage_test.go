@@ -136,3 +136,22 @@ func TestCallHedgesEarlyOnlyAfterUnansweredHandshakes(t *testing.T) {
 		f.expectEqual(fmt.Sprintf("dial count after %v with %d handshakes", test.duration, test.handshakeCount), f.sumCounts().dialCount, test.expectedDialCount)
 	}
 }
+
+// The connection limit keeps a call from most replicas during an outage, so it has tried some far more often than others.
+func TestRejectionAfterAnOutageWaitsForOneTurnOfTheDeadReplicas(t *testing.T) {
+	for seed := range uint64(21) {
+		f := newSeededFixture(t, seed)
+		setBehaviour(f.replicas, refuseWith(schema.Unavailable, 0))
+		setDialError([]*replica{f.replicas[seed%7], f.replicas[(seed+1+seed/7)%7]}, errConnectionRefused)
+		f.startRequests(1)
+		f.RunFor(20 * time.Second)
+		setBehaviour(f.replicas, refuseWith(schema.Superseded, 0))
+		for _, r := range f.replicas {
+			r.state = calling.Disconnected
+		}
+		start := f.Now()
+		if f.RunUntil(time.Minute, func() bool { return len(f.rejections) > 0 }); f.Now()-start > 6*time.Second {
+			t.Errorf("with seed %d the rejection has taken %v, expected at most 6s", seed, f.Now()-start)
+		}
+	}
+}
