@@ -79,3 +79,17 @@ func TestReplacePrimaryIgnoresARemovedReplica(t *testing.T) {
 	f.caller.ReplacePrimary(new(replica), f.replicas[1])
 	f.expectEqual("rank of the substitute", f.getRank(f.replicas[2]), 0)
 }
+
+// A relay chooses its replicas without regard to sites, and all relays of a datacenter must choose the same.
+func TestSubstituteLeavesTheFirstRanksOnceThePrimaryHasReturned(t *testing.T) {
+	f := newFixture(t)
+	var replicas []calling.Replica[*replica]
+	for rank, r := range f.replicas {
+		replicas = append(replicas, calling.Replica[*replica]{Key: r, Rank: rank})
+	}
+	f.caller.SetReplicas(replicas, 2)
+	f.caller.ReplacePrimary(f.replicas[0], f.replicas[6])
+	f.expectEqual("the substitute's rank during the penalty", f.getRank(f.replicas[6]), 0)
+	f.RunFor(time.Minute)
+	f.expectEqual("the substitute's rank after the penalty", f.getRank(f.replicas[6]), 6)
+}
