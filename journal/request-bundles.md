@@ -49,7 +49,7 @@ A burst of 160,000 in `septet-fleet sites`, in bytes to peers per certificate:
 
 ## The rules as built
 
-An entry replica that forwards 24 or more requests at once sends them to every member, as a compressed **bundle**. Each member stores it for 2 s,
+An entry replica that forwards 24 or more requests at once sends them to every member, as a compressed **bundle**. At a light load 24 of them must belong to accounts with more than eight requests. Each member stores it for 2 s,
 within 8 MiB per sender, and acknowledges it to the leader. The leader waits up to a round trip for all acknowledgements. It needs only a quorum's if the others have sent none since such a timeout or a view change. Its proposal
 to each member then refers to the bundles that this member has acknowledged, and holds the other requests. A member that has lost a
 bundle fetches the batch. Votes and the write-ahead log cover the whole batch in every case.

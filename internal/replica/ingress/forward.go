@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/crypto/issuer"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 )
@@ -27,11 +29,16 @@ func (f *Frontend) forwardAdded(submissions []*submission) {
 
 func (f *Frontend) sendToLeader(submissions []*submission, isWatched bool) {
 	requests := make([]*ordering.Request, len(submissions))
+	backlogCount := 0
 	for j, s := range submissions {
-		requests[j], s.sentAt = &s.Request, f.Scheduler.Now()
+		if requests[j], s.sentAt = &s.Request, f.Scheduler.Now(); s.selectLane() == issuer.BulkLane {
+			backlogCount++
+		}
 	}
+	// At a light load any pause collects enough requests of quiet hosts for a bundle, which would delay them further.
+	mayBundle := backlogCount >= bundle.MinRequests || !f.isLoadLight()
 	for chunk := range slices.Chunk(requests, peermsg.MaxForwardedRequests) {
-		f.Proposer.ForwardRequests(chunk, isWatched)
+		f.Proposer.ForwardRequests(chunk, isWatched, mayBundle)
 	}
 	if isWatched {
 		for chunk := range slices.Chunk(requests, peermsg.MaxWatchedPerPeer) {

@@ -32,7 +32,7 @@ type Config struct {
 		ListResponsiveMembers() []*peers.Peer
 	}
 	Proposer interface {
-		ForwardRequests(requests []*ordering.Request, isUrgent bool)
+		ForwardRequests(requests []*ordering.Request, isUrgent, mayBundle bool)
 		IsResendDue(sentAt time.Duration) bool
 	}
 	Executor interface {

@@ -24,6 +24,8 @@ type fixture struct {
 	forwarded     []*ordering.Request
 	// longestForward is the most requests of one call.
 	longestForward int
+	// mayBundle is that of the last ForwardRequests.
+	mayBundle bool
 	// replies omits each protocol.Accepted.
 	replies []protocol.Message
 }
@@ -31,7 +33,8 @@ type fixture struct {
 func (f *fixture) GetHead() *schema.Head        { return f.head }
 func (*fixture) IsResendDue(time.Duration) bool { return false }
 
-func (f *fixture) ForwardRequests(requests []*ordering.Request, _ bool) {
+func (f *fixture) ForwardRequests(requests []*ordering.Request, _, mayBundle bool) {
+	f.mayBundle = mayBundle
 	f.forwarded, f.longestForward = append(f.forwarded, requests...), max(f.longestForward, len(requests))
 }
 

@@ -25,6 +25,11 @@ func TestDistanceRaisesTheLightLoadAndNotTheLeadersDeadline(t *testing.T) {
 			t.Errorf("with a round trip of %v, a hedge is taken: %t, and %d requests count as queued; expected %t and %d",
 				step.roundTrip, isLight, count, step.isLight, step.expectedQueuedCount)
 		}
+		quiet := new(submission)
+		quiet.Verified.Request = &schema.Request{Operation: new(schema.Issue)}
+		if f.frontend.sendToLeader([]*submission{quiet}, false); f.mayBundle == step.isLight {
+			t.Errorf("with a round trip of %v, requests may be bundled: %t", step.roundTrip, f.mayBundle)
+		}
 	}
 }
 

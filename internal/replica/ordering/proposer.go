@@ -165,11 +165,11 @@ func (p *Proposer) GetLeaderName() string {
 	return ""
 }
 
-// ForwardRequests sends requests to the leader, if there is one.
-func (p *Proposer) ForwardRequests(requests []*Request, isUrgent bool) {
+// ForwardRequests sends requests to the leader, if there is one. A bundle relieves the leader's link, and costs up to a round trip.
+func (p *Proposer) ForwardRequests(requests []*Request, isUrgent, mayBundle bool) {
 	switch {
 	case p.term.leader == 0 || len(requests) == 0:
-	case !isUrgent && len(requests) >= bundle.MinRequests && !p.Executor.refusals.hasRefusedAny(requests):
+	case mayBundle && !isUrgent && len(requests) >= bundle.MinRequests && !p.Executor.refusals.hasRefusedAny(requests):
 		if requests[len(requests)-1].forwardedIn != p.term { // A repetition must not extend the leader's deadline.
 			p.bundleDelayEnd = p.Scheduler.Now() + 2*p.monitor.GetDeadline()
 		}
