@@ -179,8 +179,7 @@ func (c *coordinator) switchSharing() {
 				continue
 			}
 			state := &peerLane{peer: c.getPeer(member.ID)}
-			state.latency.halfLife, state.penalty.halfLife = estimateHalfLife, estimateHalfLife
-			state.lateness, state.earlyLatency = newMeanEstimate(latenessHalfLife), newMeanEstimate(earlyLatencyHalfLife)
+			state.latency.halfLife, state.penalty.halfLife, state.lateness.halfLife = estimateHalfLife, estimateHalfLife, latenessHalfLife
 			if index := slices.IndexFunc(previous, func(p *peerLane) bool { return p.id == member.ID }); index >= 0 {
 				state = previous[index]
 				state.pool.reset()

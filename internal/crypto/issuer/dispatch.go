@@ -148,7 +148,7 @@ func (l *coordinatorLane) startBatch(now time.Duration) int {
 	if count == 0 {
 		return 0
 	}
-	signers := l.selectSigners(now, min(count, l.poolSize/2), false, func(*peerLane) bool { return false })
+	signers := l.selectSigners(now, min(count, l.poolSize/2), func(*peerLane) bool { return false })
 	if signers == nil {
 		return 0
 	}
@@ -203,7 +203,7 @@ func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 			return s.batch == b && age >= l.getHedgeTimeout(s) && age < lossFactor*l.hedgeTimeout
 		})
 	}
-	signers := l.selectSigners(now, len(b.tasks), false, isOverdue)
+	signers := l.selectSigners(now, len(b.tasks), isOverdue)
 	if signers == nil {
 		return
 	}
@@ -212,7 +212,7 @@ func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 	}
 	for _, member := range l.members {
 		if !l.isBusy() && isOverdue(member) {
-			member.lateness.sum.add(now, min(l.hedgeTimeout, sessionTimeout))
+			member.lateness.record(now, member.lateness.get(now)+l.hedgeTimeout)
 		}
 	}
 	l.stats.Retries++

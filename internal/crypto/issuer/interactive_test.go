@@ -45,37 +45,6 @@ func TestTwoLateSignersAddAtMostTwoDelaysAtP99(t *testing.T) {
 	}
 }
 
-// Members 3 and 6 execute one delay later than the others. In one case member 2 also pauses once.
-func TestEarlySessionsSeldomWaitForADistantSigner(t *testing.T) {
-	for _, pause := range []time.Duration{0, 60 * time.Millisecond} {
-		t.Run(fmt.Sprint(pause), func(t *testing.T) {
-			t.Parallel()
-			c := newTestCluster(t, 0)
-			responseCounts, pauseStart := map[schema.MemberID]int{}, c.clock.Now()+20*time.Second
-			c.intercept = func(from, _ schema.MemberID, message Message) time.Duration {
-				if _, isResponse := message.(*SignResponse); !isResponse {
-					return 0
-				}
-				if c.clock.Now() > pauseStart {
-					responseCounts[from]++
-				}
-				switch remaining := pauseStart + pause - c.clock.Now(); {
-				case from%3 == 0:
-					return oneWayDelay
-				case from == 2 && remaining > 0 && remaining <= pause:
-					return remaining
-				default:
-					return 0
-				}
-			}
-			c.runEarlyLoad(1600)
-			if distantCount := responseCounts[3] + responseCounts[6]; distantCount*8 > responseCounts[4] {
-				t.Errorf("the members have answered %v sessions, expected at most an eighth for 3 and 6", responseCounts)
-			}
-		})
-	}
-}
-
 func TestEarlySessionIsHedgedAfterOneRoundTrip(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {

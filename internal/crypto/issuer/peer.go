@@ -15,11 +15,6 @@ const (
 	estimateHalfLife = 2 * time.Second
 	// latenessHalfLife is longer, because at a light load a probe gains nothing.
 	latenessHalfLife = time.Minute
-	// Lateness is the sum of the timeouts in latenessSessionCount sessions. A near member is therefore preferred to a distant one
-	// until it delays about 0.4% more of them.
-	latenessSessionCount = 64
-	// earlyLatencyHalfLife lets a distant member be probed in about 1% of the early sessions.
-	earlyLatencyHalfLife = 4 * time.Second
 	// refusalPenalty is the latency that a refusal counts as when signers are ranked.
 	refusalPenalty = 500 * time.Millisecond
 	// penaltyResetInterval is how often a reconnection, which may be a restart, clears the estimates.
@@ -50,11 +45,9 @@ type peerLane struct {
 
 	latency peakEstimate // of responses with shares
 	penalty peakEstimate // for refusals and timeouts, which say nothing about how long shares take
-	// lateness has the timeouts that the member has caused at a light load. A liar is chosen
-	// only while its rate is about that of a correct member, which bounds the requests that it can delay.
-	lateness meanEstimate
-	// earlyLatency is that of early sessions, in which a member that executes first has a message delay to spare.
-	earlyLatency meanEstimate
+	// lateness is the sum of the timeouts that the member has caused at a light load. A liar is chosen
+	// only while its sum is below that of a correct member, which bounds the requests that it can delay.
+	lateness peakEstimate
 
 	unanswered        []*session // oldest first
 	unansweredTargets int
@@ -82,50 +75,20 @@ func (e *peakEstimate) record(now, sample time.Duration) {
 	e.value, e.sampledAt = max(sample, (3*e.get(now)+sample)/4), now
 }
 
-// A meanEstimate is a decaying mean. Without samples it stays until their weight is below that of the prior, which is 0.
-type meanEstimate struct {
-	// weight has sampleWeight for each sample.
-	sum, weight peakEstimate
-}
-
-const sampleWeight = 1 << 10
-
-func newMeanEstimate(halfLife time.Duration) meanEstimate {
-	return meanEstimate{peakEstimate{halfLife: halfLife}, peakEstimate{halfLife: halfLife}}
-}
-
-// add saturates, so that no product with the value overflows.
-func (e *peakEstimate) add(now, amount time.Duration) {
-	e.value, e.sampledAt = min(e.get(now)+amount, time.Hour), now
-}
-
-// get returns the expected sum of sampleCount samples, which is also the weight of the prior.
-func (e *meanEstimate) get(now time.Duration, sampleCount int64) time.Duration {
-	prior := sampleCount * sampleWeight
-	return time.Duration(int64(e.sum.get(now)) * prior / (int64(e.weight.get(now)) + prior))
-}
-
 // estimateLatency returns the recent response time, or the age of an unanswered session if greater.
 func (p *peerLane) estimateLatency(now time.Duration) time.Duration {
-	return max(p.latency.get(now), p.measureSilence(now))
-}
-
-func (p *peerLane) measureSilence(now time.Duration) time.Duration {
 	for _, s := range p.unanswered {
 		if !s.awaitsTargets {
-			return now - s.startedAt
+			return max(p.latency.get(now), now-s.startedAt)
 		}
 	}
-	return 0
+	return p.latency.get(now)
 }
 
 // estimateCost ranks the member for a session of targetCount targets. Lower is better.
-func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int, isEarly bool) time.Duration {
-	shortage, latency := p.pool.measureShortage(now, targetCount), p.estimateLatency(now)
-	if isEarly {
-		latency = max(p.earlyLatency.get(now, 1), p.measureSilence(now))
-	}
-	cost := max(latency, p.penalty.get(now)) + time.Duration(p.unansweredTargets)*targetLatency + shortage
+func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int) time.Duration {
+	shortage := p.pool.measureShortage(now, targetCount)
+	cost := max(p.estimateLatency(now), p.penalty.get(now)) + time.Duration(p.unansweredTargets)*targetLatency + shortage
 	if shortage > hedgeTimeout {
 		cost += lastChoiceCost
 	}
@@ -138,7 +101,7 @@ func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int
 // selectSigners returns the cheapest threshold of members for targetCount targets, in ascending
 // order and without those that isExcluded reports. It returns nil if there are too few, or if one
 // of them lacks commitments: the members with commitments to spare are those that were avoided.
-func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEarly bool, isExcluded func(*peerLane) bool) []*peerLane {
+func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isExcluded func(*peerLane) bool) []*peerLane {
 	type candidate struct {
 		*peerLane
 		cost time.Duration
@@ -151,9 +114,9 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEa
 			// The coordinator computes the group commitment anyway, so its own share is almost free.
 			candidates = append(candidates, candidate{member, math.MinInt64})
 		case !isExcluded(member):
-			cost := member.estimateCost(now, l.hedgeTimeout, targetCount, isEarly)
+			cost := member.estimateCost(now, l.hedgeTimeout, targetCount)
 			if !l.isBusy() { // a backlog needs every member's processors
-				cost += member.lateness.get(now, latenessSessionCount)
+				cost += member.lateness.get(now)
 			}
 			candidates = append(candidates, candidate{member, cost})
 		}
@@ -204,12 +167,8 @@ func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earl
 }
 
 // AvoidSigner keeps a member that has failed in another role out of the interactive sessions for a few seconds.
-// That role is the leader's, whose site decides which members execute first.
 func (i *Issuer) AvoidSigner(member schema.MemberID) {
 	lane := i.coordinator.lanes[InteractiveLane]
-	for _, state := range lane.members {
-		state.earlyLatency = newMeanEstimate(earlyLatencyHalfLife)
-	}
 	if state := lane.findMember(member); state != nil {
 		state.penalty.record(i.config.Scheduler.Now(), lane.hedgeTimeout)
 	}

@@ -195,11 +195,6 @@ func (l *coordinatorLane) recordResponse(s *session, member *peerLane) {
 		latency = 0
 	}
 	member.latency.record(now, latency)
-	member.lateness.weight.add(now, sampleWeight)
-	if s.isEarly {
-		member.earlyLatency.sum.add(now, latency)
-		member.earlyLatency.weight.add(now, sampleWeight)
-	}
 	l.removeUnanswered(s, member)
 }
 
