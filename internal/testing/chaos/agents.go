@@ -20,7 +20,7 @@ const (
 	agentGroup, agentConsulToken = "agents", "0123456789abcdef0123456789abcdef"
 	// Agent i has its DNS server, status page and Consul API at the three ports from agentPortOffset+3i.
 	agentPortOffset = 80
-	shortLifetime   = 10 * time.Second
+	shortLifetime   = 15 * time.Second
 )
 
 // agentNames are the hosts that run `septet agent`. The last calls the replicas, and the others the relays.
@@ -110,7 +110,7 @@ func (c *cluster) createRSAKeys(ctx context.Context) error {
 	})
 }
 
-// startAgents starts the agents, and records their workloads until stop is called.
+// startAgents starts the agents, and records their workloads until stop is called, which also stops the agents.
 func (r *runner) startAgents(ctx context.Context) (stop func() error, err error) {
 	socketDirectory, err := os.MkdirTemp("", "septet-chaos")
 	if err != nil {
@@ -124,6 +124,11 @@ func (r *runner) startAgents(ctx context.Context) (stop func() error, err error)
 		group.Wait()
 		for _, closer := range closers {
 			err = errors.Join(err, closer.Close())
+		}
+		for _, a := range r.agents { // A running agent would create its sockets again.
+			if process := r.getProcess(a.name); process != nil {
+				_ = process.Stop() // recordRun reports the result.
+			}
 		}
 		return errors.Join(err, os.RemoveAll(socketDirectory))
 	}

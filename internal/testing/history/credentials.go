@@ -165,10 +165,8 @@ func (c *checker) verifyAsPeer(o *observation, leaf *x509.Certificate, roots []*
 		return nil
 	}
 	options.CurrentTime = c.getClusterTime(o.Start)
-	// It may have been issued during the call. A leader may date it max_clock_skew ahead, which the backdating of a short lifetime does not undo.
-	earlyTime := max(0, time.Duration(c.chain.genesis.parameters.maxClockSkew)*time.Millisecond-leaf.NotAfter.Sub(leaf.NotBefore)/5)
-	if options.CurrentTime.Before(leaf.NotBefore) {
-		options.CurrentTime = c.getClusterTime(o.End).Add(earlyTime)
+	if options.CurrentTime.Before(leaf.NotBefore) { // It may have been issued during the call.
+		options.CurrentTime = c.getClusterTime(o.End)
 	}
 	if _, err := leaf.Verify(options); err != nil {
 		return fmt.Errorf("certificate %v of %s/%s: %w", leaf.SerialNumber, o.Service, o.Instance, err)

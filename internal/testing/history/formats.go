@@ -61,13 +61,13 @@ func (d *decoder) readAdmins() admins {
 
 type parameters struct {
 	stateVersion uint64
-	// lifetime is certificate_lifetime and maxClockSkew max_clock_skew, in milliseconds.
-	lifetime, maxClockSkew int64
+	// lifetime is certificate_lifetime, in milliseconds.
+	lifetime int64
 }
 
 func (d *decoder) readParameters() parameters {
-	p := parameters{d.readUnsigned(2), d.readInt64(), d.readInt64()}
-	d.readFixed(3 * 8)
+	p := parameters{d.readUnsigned(2), d.readInt64()}
+	d.readFixed(4 * 8)
 	return p
 }
 
