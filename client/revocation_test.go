@@ -337,28 +337,48 @@ func TestWaitForCredentialEndsWithoutAQuorumAndResumesWithOne(t *testing.T) {
 	}
 }
 
-// newClientWithLastReplica returns a client of which only the seventh and later dials are answered.
-func newClientWithLastReplica(t *testing.T) *client.Client {
+// newClientWithLastReplica returns a client of which only the seventh and later dials are answered. The first stalledCount complete their handshakes.
+func newClientWithLastReplica(t *testing.T, stalledCount int) *client.Client {
 	_, cluster := startCluster(t)
 	var dialCount atomic.Int32
 	return newClient(t, cluster, func(config *client.Config) {
 		config.Replicas = cluster.Addresses
 		config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if int(dialCount.Add(1)) < len(allMembers) {
+			number := int(dialCount.Add(1))
+			if number > stalledCount && number < len(allMembers) {
 				<-ctx.Done()
 			}
-			return new(net.Dialer).DialContext(ctx, network, address)
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if number <= stalledCount && err == nil {
+				conn = &stallingConn{Conn: conn}
+			}
+			return conn, err
 		}
 	})
 }
 
+// A stallingConn discards what follows the client's two flights of the handshake.
+type stallingConn struct {
+	net.Conn
+	writeCount atomic.Int32
+}
+
+func (c *stallingConn) Write(data []byte) (int, error) {
+	if c.writeCount.Add(1) > 2 {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
 func TestStaleReadsDialEveryReplicaWithinTheTimeoutOfACommand(t *testing.T) {
-	t.Run("GetStaleRevocationList", func(t *testing.T) {
-		c := newClientWithLastReplica(t)
-		testutil.RequireNoError(t, getError(c.GetStaleRevocationList(newContext(t, 8*time.Second))))
-	})
+	for name, stalledCount := range map[string]int{"GetStaleRevocationList": 0, "after three handshakes": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newClientWithLastReplica(t, stalledCount)
+			testutil.RequireNoError(t, getError(c.GetStaleRevocationList(newContext(t, 8*time.Second))))
+		})
+	}
 	t.Run("GetChain", func(t *testing.T) { // `septet cert root` needs the rest of its 8 s for the CRL.
-		c := newClientWithLastReplica(t)
+		c := newClientWithLastReplica(t, 0)
 		testutil.RequireNoError(t, getError(c.GetChain(newContext(t, 6*time.Second))))
 	})
 }

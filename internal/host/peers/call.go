@@ -22,7 +22,7 @@ type Options struct {
 	WaitsAtRelays bool
 	// IsRedundant sends a request to f+1 replicas, or two relays, at once.
 	IsRedundant bool
-	// HedgesEarly dials all replicas once f+1 handshakes are unanswered.
+	// HedgesEarly dials all replicas once f+1 of them send nothing.
 	HedgesEarly bool
 	// IsProxied, FirstRank and MinTimeout are those of calling.Call.
 	IsProxied  bool
@@ -138,7 +138,7 @@ func (c *call) callReplicas() {
 		Reject: func(refusals []calling.Failure[*Peer]) { c.startConfirmation(c.newRejectedError(refusals)) },
 	}
 	if c.options.HedgesEarly {
-		c.policy.AwaitsHandshake = (*Peer).awaitsHandshake
+		c.policy.IsLinkIdle = (*Peer).isLinkIdle
 	}
 	c.set.getCaller().Start(c.policy)
 	if c.options.IsRedundant && !c.needsDialProbe() {

@@ -8,6 +8,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+// minIdleDuration exceeds the round trip of a slow link, and its time for one packet.
+const minIdleDuration = time.Second
+
 var errDialBudget = errors.New("budget for dials is spent")
 
 // A Peer is one address, with the host's connection to it.
@@ -56,8 +59,10 @@ func (p *Peer) getConnectionState() calling.ConnectionState {
 	}
 }
 
-// awaitsHandshake reports whether the latest connection, which must exist, lacks its TLS handshake.
-func (p *Peer) awaitsHandshake() bool { return p.connection.state == dialing }
+// isLinkIdle reports whether the latest connection, which must exist, lacks its TLS handshake or has received nothing for minIdleDuration.
+func (p *Peer) isLinkIdle() bool {
+	return p.connection.state == dialing || p.connection.socket.MeasureSilence() >= minIdleDuration
+}
 
 // Connect returns a connection without waiting for it. It spends no budget, so a caller that retries must.
 func (p *Peer) Connect() *Connection {

@@ -32,10 +32,12 @@ type Network interface {
 
 // A Socket is one connection. Its methods do not block.
 type Socket interface {
-	// Send queues an encoded protocol.Frame. It and CountRetransmissions must follow Handler.HandleOpen.
+	// Send queues an encoded protocol.Frame. All methods but Close must follow Handler.HandleOpen.
 	Send(payload []byte) error
 	// CountRetransmissions returns how often in a row TCP has retransmitted without an acknowledgement.
 	CountRetransmissions() int
+	// MeasureSilence returns the time since the last byte has arrived.
+	MeasureSilence() time.Duration
 	// Close ends the dial or the connection.
 	Close()
 }

@@ -36,10 +36,10 @@ type Call[K comparable] struct {
 	// no dial is answered.
 	HedgeInterval time.Duration
 	MaxAttempts   int
-	// AwaitsHandshake is set only for a call that is not redundant and may find all replicas but one unresponsive. Once it has held
-	// for dialCost at over f of the call's replicas, the further attempts are minTimeout apart, as far as the budget allows.
-	// A Connecting replica may have completed its handshake, and be sending a long epoch chain.
-	AwaitsHandshake func(replica K) bool
+	// IsLinkIdle is set only for a call that is not redundant and may find all replicas but one unresponsive. It reports that no byte
+	// of a handshake or a reply is arriving. Once over f of the call's replicas are so and have not answered for dialCost, the
+	// further attempts are minTimeout apart, as far as the budget allows. They would otherwise share a slow link with a reply.
+	IsLinkIdle func(replica K) bool
 	// FirstRank makes the call start at a replica other than the primary.
 	FirstRank int
 	// IsProxied is set if another party has chosen the call's content. See proxied.go.
@@ -234,7 +234,7 @@ func (c *Call[K]) scheduleHedge() {
 		timeout = caller.config.SilenceTimeout
 	case c.isUrgent():
 		timeout = max(c.HedgeInterval, c.startedAt+c.MinTimeout-caller.getNow())
-	case c.AwaitsHandshake != nil && c.countUnansweredDials() > caller.maxFaulty:
+	case c.IsLinkIdle != nil && c.countIdleAttempts() > caller.maxFaulty:
 		timeout = minTimeout
 	case !c.isFannedOut():
 		timeout = max(c.MinTimeout, caller.drawDoubledDelay(caller.getTimeout(), len(c.attempts)))
@@ -261,9 +261,9 @@ func (c *Call[K]) scheduleHedge() {
 	}
 }
 
-func (c *Call[K]) countUnansweredDials() int {
+func (c *Call[K]) countIdleAttempts() int {
 	return c.caller.countReplicas(func(r *replicaState[K]) bool {
-		return c.findAttempt(r) != nil && c.caller.isDialUnanswered(r) && c.AwaitsHandshake(r.Key)
+		return c.findAttempt(r) != nil && r.isSilent && c.caller.getNow()-r.silentSince >= dialCost && c.IsLinkIdle(r.Key)
 	})
 }
 

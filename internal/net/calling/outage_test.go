@@ -130,10 +130,23 @@ func TestCallHedgesEarlyOnlyAfterUnansweredHandshakes(t *testing.T) {
 		for _, r := range f.replicas {
 			r.dropsDials = true
 		}
-		awaitsHandshake := func(r *replica) bool { return slices.Index(f.replicas, r) >= test.handshakeCount }
-		f.startCall(&calling.Call[*replica]{AwaitsHandshake: awaitsHandshake, MinTimeout: 1500 * time.Millisecond})
+		isLinkIdle := func(r *replica) bool { return slices.Index(f.replicas, r) >= test.handshakeCount }
+		f.startCall(&calling.Call[*replica]{IsLinkIdle: isLinkIdle, MinTimeout: 1500 * time.Millisecond})
 		f.RunFor(test.duration)
 		f.expectEqual(fmt.Sprintf("dial count after %v with %d handshakes", test.duration, test.handshakeCount), f.sumCounts().dialCount, test.expectedDialCount)
+	}
+}
+
+// The call has the schedule of a stale CRL, and a command has 8 s.
+func TestStalledRepliesDoNotDelayTheLastReplica(t *testing.T) {
+	for stalledCount := range 7 {
+		f := newFixture(t)
+		setBehaviour(f.replicas[:stalledCount], ignoreAttempt)
+		for _, r := range f.replicas[stalledCount:6] {
+			r.dropsDials = true
+		}
+		f.startCall(&calling.Call[*replica]{IsLinkIdle: func(*replica) bool { return true }, MinTimeout: 1500 * time.Millisecond})
+		f.requireResults(1, 7*time.Second)
 	}
 }
 

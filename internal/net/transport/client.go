@@ -55,6 +55,11 @@ type ReplicaConn struct {
 // PeerKey returns the signing key that the replica proved to hold.
 func (c *ReplicaConn) PeerKey() schema.PublicKey { return c.peerKey }
 
+// MeasureSilence returns the time since Receive or the handshake has last read a byte, which may be part of a long frame.
+func (c *ReplicaConn) MeasureSilence() time.Duration {
+	return time.Since(clockOrigin) - time.Duration(c.socket.readAt.Load())
+}
+
 // CountRetransmissions returns how often in a row TCP has retransmitted without an acknowledgement, or 0 if that is
 // unknown. A replica that is only slow or does not read causes none.
 func (c *ReplicaConn) CountRetransmissions() int {

@@ -283,3 +283,17 @@ func BenchmarkClientConnection(b *testing.B) {
 	}
 	b.ReportMetric((measureMemory()-before)/float64(b.N), "B/connection")
 }
+
+func TestSilenceRunsFromTheLastRead(t *testing.T) {
+	t.Parallel()
+	n, _ := newEchoNode(t)
+	startNodes(n)
+	conn := n.dialAsClient(nil)
+	requireEcho(t, conn, []byte{1})
+	time.Sleep(20 * time.Millisecond)
+	before, start := conn.MeasureSilence(), time.Now()
+	requireEcho(t, conn, []byte{2})
+	if after := conn.MeasureSilence(); before < 20*time.Millisecond || after > time.Since(start) {
+		t.Errorf("the silence is %v after a pause of 20ms, and %v after a reply", before, after)
+	}
+}

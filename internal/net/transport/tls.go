@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -159,9 +160,14 @@ type socket struct {
 	// whenever TLS returns plaintext.
 	isLimited         bool
 	undeliveredLength int
+	// readAt is when the last Read has returned, as the time since clockOrigin.
+	readAt atomic.Int64
 }
 
+var clockOrigin = time.Now()
+
 func (s *socket) Read(buffer []byte) (int, error) {
+	defer func() { s.readAt.Store(int64(time.Since(clockOrigin))) }()
 	if s.idleTimeout > 0 {
 		s.setReadTimeout(s.idleTimeout)
 	}

@@ -57,9 +57,11 @@ func (p *process) openSession(clientKey schema.PublicKey, send func([]byte)) ser
 
 // A clientConnection is an ordered stream between a Client and one server. It implements peers.Socket.
 type clientConnection struct {
-	client  *Client
-	handler peers.Handler
-	machine *Machine
+	// receivedAt is the time of the last frame from the server, or 0.
+	receivedAt time.Duration
+	client     *Client
+	handler    peers.Handler
+	machine    *Machine
 	// process is nil if the machine had none at the dial. Session is zero until its side of the handshake has ended.
 	process server
 	session serverSession
@@ -160,10 +162,16 @@ func (c *clientConnection) CountRetransmissions() int {
 	return 0
 }
 
+// MeasureSilence implements peers.Socket. The simulated network delivers only whole frames.
+func (c *clientConnection) MeasureSilence() time.Duration {
+	return c.client.cluster.Now() - c.receivedAt
+}
+
 func (c *clientConnection) sendReply(encoded []byte) {
 	c.process.chargeMessage(len(encoded))
 	c.transmitReply(len(encoded), func() {
 		if frame := c.decodeFrame(encoded); c.client.DropsReply == nil || !c.client.DropsReply(frame.Message) {
+			c.receivedAt = c.client.cluster.Now()
 			c.handler.HandleFrame(frame)
 		}
 	})

@@ -25,10 +25,10 @@ A replica that has completed its handshake and is still sending the epoch chain 
 | `crl`, 96 kbit/s and 600 ms | 4.2 s | 4.1 s |
 | `crl`, 64 kbit/s and 300 ms | 5.6 s | 5.6 s |
 
-## What remains
+## Replicas that stall after their handshakes
 
-A replica that stalls after its handshake still costs 1.5 s or more, since the client cannot distinguish it from a slow link.
-Two of those and four unresponsive ones can exceed the timeout: `calling.KnownBugStalledRepliesDelayTheLastReplica`.
+Each of those still cost 1.5 s, so two of them and four unresponsive ones exceeded the timeout. A slow link delivers bytes and a stalled replica does not.
+A connection that has received no byte for a second now counts like an unanswered handshake. Unlike attempt 2 below, this only adds hedges. Replicas that trickle their replies still cost 1.5 s each.
 
 ## Failed attempts
 
@@ -42,4 +42,4 @@ Each attempt made the command fail with seven healthy replicas, and was undone.
 
 ## Tests
 
-`client.StaleReadsDialEveryReplicaWithinTheTimeoutOfACommand` and `calling.CallHedgesEarlyOnlyAfterUnansweredHandshakes`.
+`client.StaleReadsDialEveryReplicaWithinTheTimeoutOfACommand`, `calling.CallHedgesEarlyOnlyAfterUnansweredHandshakes` and `calling.StalledRepliesDoNotDelayTheLastReplica`.
