@@ -92,6 +92,7 @@ forward and time them. Under load they do so only for control operations, and fo
 | Round trips | 1 | 2, or 3¼ after the member has sent a bundle | the time within which a quorum answers |
 | Slow steps | 3 | 5 | the member's slowest recent write, event loop delay, or commit of a decided slot less one round trip |
 | Each queued request, up to 512 | 0.25 ms | 0.25 ms | the member's own queue; beyond 64, without those that distance keeps in the window at 2,000 a second |
+| Each further request in progress | 0 | 0.15 ms | up to two thirds of a round trip in all |
 
 Time during which any request is past a deadline is **lateness**, and so is a missing heartbeat. A member complains once
 lateness adds up to one proposal deadline, or ten slow steps if that is more; that budget refills in 30 s. It also complains once a request of its own, outside a bundle, has had no proposal for a deadline and a budget. With sites 20 ms apart a

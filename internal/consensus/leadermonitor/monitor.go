@@ -23,6 +23,9 @@ const (
 	minDeadline = 75 * time.Millisecond
 	// queuedRequestAllowance is what each request in the member's own queue adds to the deadline.
 	queuedRequestAllowance = 250 * time.Microsecond
+	// A request in transit waits for processors at other members. It adds transitAllowance to the deadline of decisions, up to
+	// two thirds of a round trip in all. Two liars need only one false complaint. See journal/latency-at-peak-churn.md.
+	transitAllowance = 150 * time.Microsecond
 	// A proposal takes two deliveries and a write, and the votes on it two of each. These are how many of
 	// them may be as slow as the member's slowest recent step. See journal/leader-monitor.md.
 	slowProposalStepCount, slowVotingStepCount = 3, 2
@@ -60,6 +63,8 @@ type Conditions struct {
 	CommittedSlot uint64
 	// QueueLength is the number of requests that wait at this member. The caller bounds it.
 	QueueLength int
+	// TransitCount is the number of its further requests, which distance keeps in progress.
+	TransitCount int
 	// MaySendBundles says that the leader may wait up to 5/4 of a round trip, until all members hold those requests.
 	MaySendBundles bool
 	// MaxIdleDuration is the time after a decision at which the next, if only a heartbeat, is due.
@@ -139,6 +144,7 @@ func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	proposalTime := c.RoundTrip + slowProposalStepCount*step + time.Duration(c.QueueLength)*queuedRequestAllowance + deadlineMargin
 	votingTime := c.RoundTrip + slowVotingStepCount*step
 	proposalTime = max(proposalTime, minDeadline-votingTime)
+	votingTime += min(time.Duration(c.TransitCount)*transitAllowance, c.RoundTrip*2/3)
 	if c.MaySendBundles { // which hold no watched request
 		votingTime += c.RoundTrip * 5 / 4
 	}

@@ -70,6 +70,14 @@ func TestComplaints(t *testing.T) {
 	}{
 		{"timely requests", false, func(m *member) { m.runRequests(1000, 80*millisecond, 0) }},
 		{"slightly late requests add up", true, func(m *member) { m.runRequests(10, 90*millisecond, 0) }},
+		{"slightly late requests among many in transit", false, func(m *member) {
+			m.TransitCount = 300
+			m.runRequests(1000, 100*millisecond, 0)
+		}},
+		{"requests in transit excuse less than a round trip", true, func(m *member) {
+			m.TransitCount = 1_000_000
+			m.runRequests(20, healthyDeadline+m.RoundTrip, 0)
+		}},
 		{"one stall", true, func(m *member) { m.runRequest(150 * millisecond) }},
 		{"rare short stalls", false, func(m *member) { m.runRequests(10, 130*millisecond, budgetRefillTime) }},
 		{"periodic short stalls", true, func(m *member) { m.runRequests(2, 130*millisecond, 5*time.Second) }},

@@ -78,6 +78,9 @@ func (f *Frontend) CountQueued() int {
 	return min(max(load-min(f.windowRequests, f.countInTransit()/2), min(load, minLightLoad)), maxCountedLoad)
 }
 
+// CountUnqueued returns the number of requests in progress that CountQueued omits.
+func (f *Frontend) CountUnqueued() int { return f.countLoad() - f.CountQueued() }
+
 // checkHedge declines an optional request, except at a light load. The load is that of this replica's own
 // queue, which no other member controls. See journal/calling-policy.md. It omits throttled accounts, so the
 // caller's own queue counts too, unless a refusal would make a relay hold back the hedges of its other hosts.

@@ -35,6 +35,7 @@ type ProposerConfig struct {
 	}
 	Frontend interface {
 		CountQueued() int
+		CountUnqueued() int
 		FindOldestWaiting(getGracePeriod func(*Request) time.Duration) (undecided, unproposed time.Duration)
 		ForwardAgain()
 	}

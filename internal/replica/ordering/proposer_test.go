@@ -10,7 +10,8 @@ import (
 
 type idleFrontend struct{}
 
-func (idleFrontend) CountQueued() int { return 0 }
+func (idleFrontend) CountQueued() int   { return 0 }
+func (idleFrontend) CountUnqueued() int { return 0 }
 func (idleFrontend) FindOldestWaiting(func(*Request) time.Duration) (undecided, unproposed time.Duration) {
 	return 0, 0
 }

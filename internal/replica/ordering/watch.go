@@ -187,6 +187,7 @@ func (p *Proposer) monitorLeader() {
 		WriteDuration:         p.Consensus.getWriteDuration(),
 		CommittedSlot:         p.Committer.GetView().Seal().Slot,
 		QueueLength:           p.Frontend.CountQueued(),
+		TransitCount:          p.Frontend.CountUnqueued(),
 		MaySendBundles:        now < p.bundleDelayEnd,
 		MaxIdleDuration:       2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
 		MaxFaulty:             p.GetChain().Latest().MaxFaulty(),
