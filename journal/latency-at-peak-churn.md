@@ -62,6 +62,61 @@ The runs of 100,000 hosts with these changes had replicas whose machines withhel
 With three copies in place of five, a request has fewer ways around a slow entry replica; that cost was not measured.
 In their burst, hosts sent 0.5 million hedges where they had sent 3.9 million, since a relay now states how long its backlog takes.
 
+## Hop by hop, at the full size
+
+A temporary patch logged each request's stages at its entry replicas, and each signing session. The run had 100,000 hosts on 43 machines with about 9% of stolen time, and the leader in the site of three.
+The machines' clocks differed by up to 60 ms, so each duration comes from one clock. The table has the means in the fastest entry replica of the host's site, in ms, for the second of three healthy phases.
+
+| Stage | Distance alone | Middle fifth | Slowest 1% | Slowest 1% with r1, r2 and a relay paused |
+|---|---|---|---|---|
+| Host and relay, both ways | 0 | 16 | 32 | 7 |
+| Queue and verification | 0 | 3 | 4 | 1 |
+| Until the proposal arrives | 70 | 79 | 103 | 370 |
+| Until the decision | 70 | 80 | 88 | 111 |
+| Execution and fsync | 0 | 9 | 15 | 34 |
+| Signature and head | 0 | 43 | 78 | 125 |
+| **Whole** | **140** | **230** | **320** | **648** |
+
+The limit is 140 while the leader is in the site of three and all five of two sites are correct, and otherwise 175. The second column is that of a host outside the leader's site. Those had a median of 237, and the others 203.
+
+- **No stage waits for a limit or a timer,** except 7 ms for the next proposal. About fifteen hand-offs between machines, goroutines and disks each add 3 to 8 ms, and a quorum waits for the slowest.
+- **The signature is the largest excess.** The leader's site should execute 35 ms earlier than the others, and leads by about 20. So the last cosignature arrives 25 ms after the entry replica's execution, and the shares need a job more.
+- **Each certificate was signed 4.2 times, not 3,** since the relays of a site chose different replicas. One that had once replaced a relay's first choice stayed its second for ever, which now ends with the penalty (d9e82d82).
+  The next run had 4.24 again, heads included. Its phases followed the first issuance by at most 40 s, and at the end of a burst a relay demotes a correct replica for 30 to 45 s, when a late copy wins. So the gain is not measured.
+- **Any pause of 20 ms collects enough requests for a bundle,** which waits for acknowledgements, and extends the leader's deadline for the next 700 ms. On one saturated machine 43% of the slowest 1% were in one, and all after a view change.
+  Quiet hosts' requests now form none at a light load (f7510a9e). With that rule alternating every 3 s, p99 was 307, 312 and 371 with bundles, and 310, 286 and 306 without. In the simulator, paused leaders went from 386 to 363, and stalling ones from 558 to 546.
+  Those figures are for a first version, which sent no bundle at all at a light load.
+
+**Wrong guess: signer selection.** Coordinators do choose a distant signer in most sessions, since 2 to 10% of all sessions are falsely overdue, and each counts for minutes. I ranked early sessions by their mean latency and
+their rate of timeouts (6ef5f3f4, removed in c2c3a39d). In a unit test a member that had paused once was then replaced in 9% of the sessions, not 100%. At the full size, with one variant for each coordinator in one run:
+
+| From execution to signature, three phases | Median | p90 | p99 |
+|---|---|---|---|
+| Unchanged, r4 and r6 | 43 to 50 | 67 to 86 | 105 to 166 |
+| Means, r7 | 45 to 48 | 66 to 84 | 102 to 142 |
+| Means, and timeouts ignored, r5 | 35 to 36 | 63 to 64 | 104 to 146 |
+
+A liar may delay 0.4% of the sessions before p99 suffers, and correct members exceed that. So the 10 ms of the last row cost the defence against liars.
+
+## Liars replaced correct leaders
+
+With two liars, one false complaint ends a view. In one run they so replaced three correct leaders within 30 s, and each cost a spike of 600 to 950 ms.
+The trace showed why. With five members left, a correct leader's decisions take a median of 171 ms and a p99 of 243, against a deadline of 220 to 240. That deadline ignores requests in transit, so it ignored the load.
+
+| Deadline, ms | Lateness in 15 s at r4 to r7, ms; the budget is about 115 in 30 s |
+|---|---|
+| 220 | 900 to 1,264 |
+| 245 | 147 to 274 |
+| 270 | 2 to 29 |
+
+Requests in transit now add up to two thirds of a round trip to the deadline of decisions, which is 47 ms here and nothing at 270 a second. The deadline of proposals, which detects a stall, is unchanged.
+A slow leader can use those 47 ms too. In the simulator, with proposals 40, 70 and 100 ms late, p99 went from 327, 321 and 327 to 252, 352 and 380. The first leader now stays, at a median of 235 in place of 195.
+
+## 40,000 hosts, 20 ms apart
+
+`tools/fleet/measure-hosts h2` on a 32-core AMD EPYC VM, three runs of c2c3a39d's changes: p99 76, 77 and 77 ms healthy, and 83, 84 and 97 with r1, r2 and a relay paused. p99.9 was at most 137 and 207. One run without
+the last two changes had 77 and 88, and its replicas used 27.0 processor seconds against 24.7 to 26.4. One more run of a traced build is discarded: the hypervisor withheld a quarter of its time, and p99 was 382.
+
 ## Options that lost
 
 All on paper.
@@ -77,9 +132,13 @@ All on paper.
 ## Open
 
 Two leaders that stall in turn cost 230 ms until the first complaints, 190 ms for the second leader, and 330 ms until the receipts. Each is near what its message delays and margins allow.
-A run of 20 s with that fault therefore misses 400 ms. The wait for the acknowledgements of bundles is another 35 ms of it.
+A run of 20 s with that fault therefore misses 400 ms.
 
-The healthy p99 of real processes is 70 to 130 ms above their median, against 35 in the simulator. That tail is not decomposed. The first suspect is signer selection, in which one timeout outweighs a region's distance for minutes.
+A healthy p99 of 250 needs fewer hand-offs or quieter machines. Cosigning and signing at the prepare, with a rollback, would save one message delay and three hand-offs, and changes the safety argument.
+
+The leader's site matters by 35 ms for a third of the hosts, and nothing returns the leadership to the largest site. An enrolment of 100,000 hosts in 10 s once replaced three correct leaders in a second.
+
+A relay could sample a demoted replica at a light load, to end a false demotion early.
 
 Two tests of syncs allow two hedges at the start of a load, and three connections at a saturated cluster. They allowed none and one while replicas declined hedges, which let
 [a liar hold its hosts](bugs/names/liar-holds-hosts-under-load.md). A resolver alone cannot tell the first slow reply from a liar's, so they stay.
