@@ -45,6 +45,12 @@ a second of their return. Such a call now probes before each dial, and dials onl
 The same holds for a host whose relays all refuse the connection, which used to dial at once. In a cold restart hosts may start before their relays, and one at full size had 65,000 dials within 4 s of the replicas' start.
 That cause is inferred from the code.
 
+## The cost of probes
+
+Each probe opens a UDP socket. With two paused replicas, a silent one at first made the host ask all seven, so a round averaged 2.7 datagrams. It now asks the next, which makes 1.4.
+In a burst of 250,000 simulated hosts, 13,900 shared one machine's 28,000 ephemeral ports. The probes used those up, so heartbeats had no datagrams either and took their TCP path, which needs no grant: 13,599 sockets, and 65,770 hosts marked.
+A real host has its own ports. That run was not repeated.
+
 ## Open
 
 - That fifth is an estimate. A longer interval between dials that the kernel has refused would lower it.

@@ -39,8 +39,8 @@ type grantCollector struct {
 	nextProbeAt  time.Duration
 	// waitDuration sums the time of those rounds, and of those before a pause of less than minForcedDelay.
 	waitDuration time.Duration
-	// firstIndex selects the replica that the last round has asked first.
-	firstIndex int
+	// lastIndex selects the replica whose turn was the last.
+	lastIndex int
 	// records has an entry for each address that was probed.
 	records map[string]*probeRecord
 }
@@ -110,7 +110,7 @@ func (s *Set) awaitAdmission(scope *sched.Scope, onRoundFailed, done func()) {
 		return
 	}
 	if g.nextProbeAt == 0 || now > g.nextProbeAt+maxProbeDelay {
-		g.failureCount, g.firstIndex = 0, int(s.env.Random.Uint32()>>1)
+		g.failureCount, g.lastIndex = 0, int(s.env.Random.Uint32()>>1)
 	}
 	if now > g.nextProbeAt+minForcedDelay {
 		g.waitDuration = 0
@@ -119,7 +119,6 @@ func (s *Set) awaitAdmission(scope *sched.Scope, onRoundFailed, done func()) {
 	s.env.Lifetime.After(max(g.nextProbeAt-now, 0), s.runProbeRound)
 }
 
-// runProbeRound asks one replica first, so a backlog costs about one datagram for each round. A liar can fail only its own turn.
 func (s *Set) runProbeRound() {
 	g := &s.grants
 	if g.isRunning = g.waiterCount > 0; !g.isRunning {
@@ -140,19 +139,28 @@ func (s *Set) runProbeRound() {
 		g.progress.Publish(struct{}{})
 	}
 	addresses := s.listProbeAddresses()
-	var first []string
-	for range addresses {
-		if g.firstIndex = (g.firstIndex + 1) % len(addresses); !g.getRecord(addresses[g.firstIndex]).isGranted() {
-			first = addresses[g.firstIndex:][:1]
-			break
-		}
+	s.probeInTurn(addresses, len(addresses), finishRound)
+}
+
+// probeInTurn asks up to maxCount of addresses, one at a time, until one answers. So a backlog costs about one datagram for each
+// round, and a liar can fail only its own turn. After a grant it asks all others, which then probably grant too.
+func (s *Set) probeInTurn(addresses []string, maxCount int, done func()) {
+	g := &s.grants
+	if maxCount == 0 || s.isAdmitted() {
+		done()
+		return
 	}
-	s.requestGrants(s.env.Lifetime, first, grantPollTimeout, func() {
-		// After a grant, or a silence that no refusals explain, the others may grant too.
-		if len(first) == 0 || g.getRecord(first[0]).isRefusing(s.env.Now()) || !g.getRecord(first[0]).isGranted() && s.isRefused(false) {
-			finishRound()
-		} else {
-			s.requestGrants(s.env.Lifetime, addresses, grantPollTimeout, finishRound)
+	g.lastIndex = (g.lastIndex + 1) % len(addresses)
+	record := g.getRecord(addresses[g.lastIndex])
+	hadGrant := record.isGranted()
+	s.requestGrants(s.env.Lifetime, addresses[g.lastIndex:][:1], grantPollTimeout, func() {
+		switch {
+		case record.isRefusing(s.env.Now()):
+			done()
+		case record.isGranted() && !hadGrant:
+			s.requestGrants(s.env.Lifetime, addresses, grantPollTimeout, done)
+		default:
+			s.probeInTurn(addresses, maxCount-1, done)
 		}
 	})
 }
