@@ -46,13 +46,27 @@ func (r *recoveryRun) runRecoveryRunbook() (err error) {
 		}
 		r.logf("operator: %v", err)
 		failure, isPlannerError := errors.AsType[*planner.Error](err)
-		if isPlannerError && failure.Cause == planner.Unnecessary && len(r.checker.branches) > 1 {
+		if isPlannerError && failure.Cause == planner.Unnecessary && len(r.checker.branches) > 1 && !r.isHaltedByLiars() {
 			return r.Err() // an interrupted recovery has completed
 		} else if isPlannerError {
 			r.applyRemedy(failure, &options)
 		}
 	}
 	return cmp.Or(r.Err(), fmt.Errorf("seed %d: no recovery has completed: %w\n%s", r.options.Seed, err, r.Describe()))
+}
+
+// isHaltedByLiars reports whether honest learners keep the honest voters below a quorum for rejoinTimeout. The learners
+// then need the liars' votes to rejoin, so the runbook has the admins abandon the members that do not vote.
+func (r *recoveryRun) isHaltedByLiars() bool {
+	const rejoinTimeout = 30 * time.Second
+	lacksHonestQuorum := func() bool {
+		isLearner := func(m *Replica) bool { return m.Node != nil && m.Node.Status().LearnerMark != nil }
+		return len(slices.DeleteFunc(r.listHonestParticipants(), isLearner)) < quorum.Size(len(r.listMembers()))
+	}
+	for deadline := r.Now() + rejoinTimeout; lacksHonestQuorum() && r.Now() < deadline && r.Err() == nil; {
+		r.require(r.RunFor(time.Second))
+	}
+	return lacksHonestQuorum()
 }
 
 func (r *recoveryRun) applyRemedy(failure *planner.Error, options *planner.Options) {
