@@ -228,6 +228,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A storm that restarts one datacenter](restart-storm.md)
 - [100,000 hosts on one machine](large-fleet.md)
 - [The large fleet on separate machines](large-fleet-on-separate-machines.md)
+- [Where the time goes in the large fleet](where-the-time-goes.md)
 - [A cold restart keeps the hosts at their relays](fleet-cold-start.md)
 - [Comparing with peers, and the agent's memory](peer-benchmarks.md)
 - [Running one scenario on 1,000 machines](fleet-run-tooling.md)

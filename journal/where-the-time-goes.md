@@ -12,3 +12,102 @@ One machine is saturated by the full size, so its shares of time say nothing abo
 6. What do today's changes gain, alternating with 83329d92 on the same machines?
 
 The fleet takes the 145 cores of the earlier runs. Question 4 needs the full state and rate but few hosts, so it gets a second fleet of 43 cores with 10,000 hosts.
+A third fleet like the first ran beside it from the middle on, so that each comparison fitted the time.
+
+## Set-up
+
+AMD EPYC VMs whose network is a tunnel in user space, with 70 ms between sites. Seven replicas have 4 threads on 5 cores, 18 relays 2 threads on 3 cores, and 18 machines of 4 cores run 72 shards.
+The fleet has 100,000 hosts, 2,000 of them with a resolver, and 1,000,000 instances. Fsync is on, and every answer is verified.
+
+    tools/fleet/print-layout 6 6 4 "${MACHINES[@]}" > layout
+    bin/septet-fleet large --layout layout --machine "$MACHINE" --dir DIRECTORY --round-trip 0 --timeline=2s --profile-dir profiles PHASE...
+
+Each machine samples `/proc` and its servers' `/metrics` once a second, and the report adds up the samples until 90% of the hosts have finished.
+
+## The first table
+
+The first three columns are one run of aad33e89, and the last two one of edfb5773. Both already have some of the changes that the first runs led to; the base is in [the second table](#the-second-table).
+The liars are `stall-2` of `worst.cases` on r1, which led, and r2, with one relay that withholds outcomes.
+
+| | First issuance, 36,000 pending | All at once, r1 and r2 paused (H8) | Cold restart (H9) | Peak churn (H1) | With two liars (H1) |
+|---|---|---|---|---|---|
+| **Time** | 54.8 s | 60.9 s | 61.3 s | p50 217 ms, p99 310 | p50 244 ms, p99 856 |
+| The limit | 9 s | 9 s | 9 s and the replicas' start | 175 ms | 175 ms |
+| The busiest replica's processor time, on 4 cores | 37 s | 41 s | 42 s | | |
+| Hosts: 50%, 90% and the last have finished, s | 25.4, 46.5, 54.8 | 51.6, 56.6, 60.9 | 39.9, 57.0, 61.3 | | |
+| Their machines, s | 50.2, 54.7, 54.8 | 58.7, 60.9, 60.9 | 59.9, 61.1, 61.3 | | |
+| The long tail | 8.3 s | 4.3 s | 4.3 s | p99.9 398 ms | p99.9 1,040 ms |
+| A request's p50 and p99, s | 24.8, 53.2 | 31.4, 59.1 | 38.7, 59.3 | | |
+| **Replicas that run,** % of 5 cores: computing | 46 | 44 | 47 | 33 | 33 |
+| Sending and receiving: in the kernel; in the tunnel and interrupts | 5; 9 | 4; 11 | 6; 12 | 5; 14 | 5; 13 |
+| On disk; stolen | 1; 6 | 1; 6 | 1; 7 | 2; 8 | 3; 8 |
+| Waiting | 32 | 33 | 27 | 37 | 39 |
+| **Relays:** computing; sending; disk; stolen; waiting | 21; 21; 0; 11; 47 | 10; 18; 0; 9; 63 | 22; 27; 0; 13; 38 | 12; 17; 0; 10; 60 | 12; 17; 0; 10; 60 |
+| **Machines of hosts,** likewise | 24; 16; 0; 8; 53 | 21; 15; 0; 7; 56 | 30; 26; 0; 10; 33 | 17; 11; 0; 6; 66 | 17; 9; 0; 6; 68 |
+| **A request waits,** mean in ms: in a relay's queue | 0 | 26,000 | 2,000 | 0 | 0 |
+| In a replica's queue, for its window | 280 | 1,140 | 330 | 2 | 3 |
+| For a proposal; for the decision | 150; 90 | 280; 170 | 210; 120 | 41; 83 | 69; 93 |
+| For execution | 50 | 70 | 80 | 8 | 11 |
+| For the signature; for the head | 200; 30 | 300; 10 | 250; 30 | 26; 34 | 29; 37 |
+| Share of the time in which a replica's window is full | 98%, by account | 99%, mostly by unexecuted requests | 76%, mostly by account | 0 | 0 |
+| Share in which its event loop is busy; execution | 40%; 33% | 49%; 31% | 43%; 41% | 51%; 15% | 51%; 15% |
+
+**The limit.** [The hashes and curve operations](where-a-storms-time-goes.md) of a certificate take a replica 35 µs, so a million take 9 s on four cores. That leaves out the hosts' own signatures, which 1,000 dense hosts amortize and these do not.
+A replica receives 0.7 GB, which is 0.5 s at 10 Gbit/s but 17 s in this tunnel, and its disk is 4% busy. A single request needs five one-way delays of 35 ms.
+
+**Computing or waiting?** Both. A replica takes 135 to 160 µs for a certificate, four times the limit, and still waits for a third of its time, while relays and hosts wait for half of theirs.
+Requests queue before the replicas' windows, and a request that has entered one takes 0.5 to 0.8 s, mostly for the proposal and the signature. The windows and that latency set the rate.
+Of the leader's 153 µs in the burst, the event loop takes 29, request signatures 24, Go's collector 15, nonces and shares 15, tries 11 and rules 11.
+
+**Why the last were last.**
+
+| Phase | The last | Cause |
+|---|---|---|
+| First issuance | the second site, by 4 to 7 s | A site with two entry replicas has a smaller share of the windows than the one with three. A machine with 53% stolen was last in a run without polling. |
+| All at once | the third site, by 2 s | Waiting for others: relays serve hosts round robin, so half of the hosts finish in the last 10 s. The first 6 s run at 60% of the rate. |
+| Cold restart | no site or machine | The loss is at the start: the first certificate comes after 9.3 s, and the full rate after 22 s. The hosts' machines are busy with 419,000 handshakes, and start the last host after 9.4 s. |
+| Peak churn | no machine: the shards' p99 is 248 to 390 ms | One interval of 2 s has a p99 of 398, and the others 263 to 306. A trace of single requests puts the slowest 1% 26 ms behind the median in the proposal, and 34 in the signature. |
+| With two liars | every request of 4 s | The fault: a stall of 576 ms and two view changes. The other intervals have a p99 of at most 338. |
+
+## The other questions
+
+Each figure is one run, in milliseconds unless it has a unit.
+
+| Case | Commit | Result |
+|---|---|---|
+| H7: 150,000 revocations in two minutes | edfb5773 | **Met.** p99 902; in every CRL after at most 2,751; no lookup refused; a real agent grows from 46 to 78 MB. Certificates meanwhile have a p50 of 422 and a p99 of 721. |
+| The same with two shards on a machine | a7f127b5 | Discarded: two shards of one machine fell 8 s behind from second 90 on, and the others waited for them. |
+| H9 after a real power loss, 18 agents | b1f17fce | 76.2 s, and 16.3 s to the first certificate. The log extended the last receipt. |
+| H1 with the liars `p99-2` and a relay that delays replies | 025c69fe | p50 283, p99 797, stall 168. The next three leaders, all correct, were deposed too. Repeated under a correct leader: 247 and 361. |
+| H6 with the site partitioned as well as paused | edfb5773 | p99 3,121; out of DNS after 34.0 s; 775 sockets. That commit does not pace the withdrawals yet. |
+| H5: 250,000 hosts, 54 relays | 025c69fe | 146 to 176 sockets at peak churn, with a p99 of 587 and 422, and 406 in the first issuance, which took 86.8 s. |
+
+**The unfinished `revocation` was most likely the generator.** Its repetition showed the same signs: a few percent of the entries missing, and shards that did not report. The timeline now names them: both ran on one machine, with 18% stolen over the phase.
+A shard's loop takes half a core in this phase, so a machine that loses half of its time saturates it. With four shards a machine, each has half the work, and the phase was valid although one machine lost 55% in its worst second. No request failed in either run.
+
+**No cold restart marked a live host.** The generator starts its last host after 8 to 12 s, and a mark takes at least 33 s. The three marks of 99a005dc stay unexplained; a shard that was starved for that long would give them.
+
+## Where it breaks
+
+| Churn, aad33e89 | Requests a second | p50 | p99 | Busiest replica, cores | Execution is busy | Failed |
+|---|---|---|---|---|---|---|
+| 1× | 2,555 | 239 | 331 | 2.3 | 21% | 0 |
+| 2× | 5,100 | 319 | 522 | 2.6 | 31% | 0 |
+| 3× | 7,700 | 367 | 679 | 2.7 | 31% | 0 |
+| 4× | 10,200 | 554 | 986 | 3.0 | 47% | 0 |
+| 6× | 15,300 | 1,132 | 5,302 | 3.3 | 63% | 0.4% |
+| 8× | 20,400 | 2,718 | 16,911 | 3.2 | 67% | 10% |
+
+Requests here are starts, stops and renewals. **It breaks between four and six times the peak,** when the replicas reach 3.2 of their 4 cores and the queues move into the relays. A failure is a short-lived instance that stopped before it had its certificate.
+No answer was wrong, no lookup was refused, and a name change still took at most 1,233 ms at the p99. The first row ran last, so the fleet also recovers.
+
+**A burst of 250,000 hosts with r1 and r2 paused collapsed,** and so did the base with 100,000. Both show the same generator limit: a machine has 16,384 ephemeral ports, and hosts that wait open a UDP socket for each probe and each heartbeat to a replica.
+With 13,900 hosts on a machine, `connect` took 68% of a shard's time. Heartbeats then stopped, 65,770 hosts were marked, and the checker called the answers without them wrong. 61,335 requests timed out.
+Real hosts have their own ports, so this does not show that they would collapse. It does show that a replica had 10,954 sockets after 18 s, in spite of the [dial grants](dial-grants.md).
+
+## What failed
+
+- **Stolen time is mostly the wake-up of a halted virtual core.** That is why a synthetic load had shown none. Busy loops of the lowest priority cut it from up to 69% to under 21%, but the guest's scheduler then stacked threads on one core:
+  the p50 of `churn` rose from 249 to between 265 and 329. I discarded those runs' latencies. Letting an idle core poll for 300 µs (`guest_halt_poll_ns` of the `haltpoll` governor) gave 217, and all tables use it.
+  Every machine then shows 5 to 10% stolen, and single ones still lose half of their time for seconds. Polling counts as waiting above, and keeps the host's cores busy.
+- **A simulated outage after a faulty phase never began.** Five replicas were killed while the other two still caught up. The machines now wait for each other.
