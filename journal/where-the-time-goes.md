@@ -79,6 +79,7 @@ Each figure is one run, in milliseconds unless it has a unit.
 | The same with two shards on a machine | a7f127b5 | Discarded: two shards of one machine fell 8 s behind from second 90 on, and the others waited for them. |
 | H9 after a real power loss, 18 agents | b1f17fce | 76.2 s, and 16.3 s to the first certificate. The log extended the last receipt. |
 | H1 with the liars `p99-2` and a relay that delays replies | 025c69fe | p50 283, p99 797, stall 168. The next three leaders, all correct, were deposed too. Repeated under a correct leader: 247 and 361. |
+| The same, once requests in transit lengthen the leader's deadline | 19e2899c | p50 253, p99 562, stall 232, and no correct leader deposed. Repeated: 260 and 388. |
 | H6 with the site partitioned as well as paused | edfb5773 | p99 3,121; out of DNS after 34.0 s; 775 sockets. That commit does not pace the withdrawals yet. |
 | H5: 250,000 hosts, 54 relays | 025c69fe | 146 to 176 sockets at peak churn, with a p99 of 587 and 422, and 406 in the first issuance, which took 86.8 s. |
 
@@ -101,9 +102,9 @@ A shard's loop takes half a core in this phase, so a machine that loses half of 
 Requests here are starts, stops and renewals. **It breaks between four and six times the peak,** when the replicas reach 3.2 of their 4 cores and the queues move into the relays. A failure is a short-lived instance that stopped before it had its certificate.
 No answer was wrong, no lookup was refused, and a name change still took at most 1,233 ms at the p99. The first row ran last, so the fleet also recovers.
 
-**A burst of 250,000 hosts with r1 and r2 paused collapsed,** and so did the base with 100,000. Both show the same generator limit: a machine has 16,384 ephemeral ports, and hosts that wait open a UDP socket for each probe and each heartbeat to a replica.
+**A burst of 250,000 hosts with r1 and r2 paused collapsed,** at a limit of the generator. A machine has 16,384 ephemeral ports, and hosts that wait open a UDP socket for each probe and each heartbeat to a replica.
 With 13,900 hosts on a machine, `connect` took 68% of a shard's time. Heartbeats then stopped, 65,770 hosts were marked, and the checker called the answers without them wrong. 61,335 requests timed out.
-Real hosts have their own ports, so this does not show that they would collapse. It does show that a replica had 10,954 sockets after 18 s, in spite of the [dial grants](dial-grants.md).
+Real hosts have their own ports, so this does not show that they would collapse. A replica had 10,954 sockets after 18 s, probably from heartbeats, which fall back to TCP after 8 s without a reply and need no [dial grant](dial-grants.md).
 
 ## What failed
 
