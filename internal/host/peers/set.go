@@ -135,7 +135,7 @@ func (s *Set) RankReplicas() []*Peer { return s.getCaller().RankReplicas() }
 func (s *Set) newCaller(silenceTimeout time.Duration) *calling.Caller[*Peer] {
 	return calling.New(calling.Config[*Peer]{
 		Scheduler: s.env.Scheduler, Random: s.env.Random, GetConnectionState: (*Peer).getConnectionState,
-		SilenceTimeout: silenceTimeout,
+		SilenceTimeout: silenceTimeout, DropsSubstitute: silenceTimeout > 0 || s.config.ForwardsRequests,
 		Disconnect: func(p *Peer) {
 			if !p.isRelay { // The dial may be that of a dead relay, so the surplus connection stays until it is idle.
 				p.connection.closeIfIdle(0)

@@ -33,6 +33,9 @@ type Config[K comparable] struct {
 	// all refuse together during an outage. Every call then keeps to f+1 connections, except that one which has been silent
 	// for so long does not count. A redundant call that nobody has answered by then gets a further attempt.
 	SilenceTimeout time.Duration
+	// DropsSubstitute returns the primary's substitute to its own rank when the penalty ends. Otherwise it stays second, which saves
+	// a dial. Each further relay or replica that gets a request causes a further signature.
+	DropsSubstitute bool
 }
 
 // A ConnectionState is that of the connection to one replica.

@@ -155,8 +155,7 @@ func (c *Caller[K]) rankReplicas() []*replicaState[K] {
 		return cmp.Or(cmp.Compare(a.Distance, b.Distance), cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.randomRank, b.randomRank))
 	}
 	slices.SortFunc(ranked, comparePreference)
-	// After the penalty a substitute keeps its connection only as the replica of another site. Otherwise it would displace a better one.
-	if index := slices.Index(ranked, c.substitute); index > 1 && (now < ranked[0].penaltyEnd || c.substitute.Site != ranked[0].Site) {
+	if index := slices.Index(ranked, c.substitute); index > 1 && (now < ranked[0].penaltyEnd || !c.config.DropsSubstitute) {
 		moveToFront(ranked[1:], index-1)
 	}
 	slices.SortStableFunc(ranked, func(a, b *replicaState[K]) int { return cmp.Compare(getFailureOrder(a), getFailureOrder(b)) })

@@ -1,6 +1,7 @@
 package calling_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -87,7 +88,7 @@ func TestSubstituteLeavesTheFirstRanksOnceThePrimaryHasReturned(t *testing.T) {
 	for rank, r := range f.replicas {
 		replicas = append(replicas, calling.Replica[*replica]{Key: r, Rank: rank})
 	}
-	f.caller.SetReplicas(replicas, 2)
+	f.caller = calling.New(calling.Config[*replica]{Scheduler: &f.Virtual, Random: rand.New(rand.NewPCG(1, 2)), DropsSubstitute: true}, replicas, 2)
 	f.caller.ReplacePrimary(f.replicas[0], f.replicas[6])
 	f.expectEqual("the substitute's rank during the penalty", f.getRank(f.replicas[6]), 0)
 	f.RunFor(time.Minute)
