@@ -45,6 +45,17 @@ a second of their return. Such a call now probes before each dial, and dials onl
 The same holds for a host whose relays all refuse the connection, which used to dial at once. In a cold restart hosts may start before their relays, and one at full size had 65,000 dials within 4 s of the replicas' start.
 That cause is inferred from the code.
 
+## At the full size
+
+100,000 hosts on separate machines, with the most sockets of a replica. The commits also differ in other ways, so the durations are no gain of this change.
+
+| Phase | With the load probe | With grants |
+|---|---|---|
+| A burst of 1,000,000 with two paused replicas | 248, 387 and 465 sockets; 1,922 in a burst of 95 s | 246 and 288, in 61 and 53 s |
+| A cold restart with expired certificates | 1,352; and 9,228 after a power loss | 892 and 985, in 61 and 64 s |
+
+No run with grants lasted as long as the delay for blocked datagrams, 72 to 144 s, or had lying relays in a burst.
+
 ## The cost of probes
 
 Each probe opens a UDP socket. With two paused replicas, a silent one at first made the host ask all seven, so a round averaged 2.7 datagrams. It now asks the next, which makes 1.4.

@@ -82,7 +82,8 @@ The limit is 140 while the leader is in the site of three and all five of two si
 - **No stage waits for a limit or a timer,** except 7 ms for the next proposal. About fifteen hand-offs between machines, goroutines and disks each add 3 to 8 ms, and a quorum waits for the slowest.
 - **The signature is the largest excess.** The leader's site should execute 35 ms earlier than the others, and leads by about 20. So the last cosignature arrives 25 ms after the entry replica's execution, and the shares need a job more.
 - **Each certificate was signed 4.2 times, not 3,** since the relays of a site chose different replicas. One that had once replaced a relay's first choice stayed its second for ever, which now ends with the penalty (d9e82d82).
-  The next run had 4.24 again, heads included. Its phases followed the first issuance by at most 40 s, and at the end of a burst a relay demotes a correct replica for 30 to 45 s, when a late copy wins. So the gain is not measured.
+  The next run had 4.24 again, heads included. Its phases followed the first issuance by at most 40 s, and at the end of a burst a relay demotes a correct replica for 30 to 45 s, when a late copy wins. A run 100 s after the first issuance had 3.70, of which about 0.3 are heads. No gain in latency is measured.
+  The change first applied to every caller, which broke a test of stale lookups that I had not run. It now applies only to relays and to the choice among them.
 - **Any pause of 20 ms collects enough requests for a bundle,** which waits for acknowledgements, and extends the leader's deadline for the next 700 ms. On one saturated machine 43% of the slowest 1% were in one, and all after a view change.
   Quiet hosts' requests now form none at a light load (f7510a9e). With that rule alternating every 3 s, p99 was 307, 312 and 371 with bundles, and 310, 286 and 306 without. In the simulator, paused leaders went from 386 to 363, and stalling ones from 558 to 546.
   Those figures are for a first version, which sent no bundle at all at a light load.
@@ -111,6 +112,8 @@ The trace showed why. With five members left, a correct leader's decisions take 
 
 Requests in transit now add up to two thirds of a round trip to the deadline of decisions, which is 47 ms here and nothing at 270 a second. The deadline of proposals, which detects a stall, is unchanged.
 A slow leader can use those 47 ms too. In the simulator, with proposals 40, 70 and 100 ms late, p99 went from 327, 321 and 327 to 252, 352 and 380. The first leader now stays, at a median of 235 in place of 195.
+
+At the full size the same liars then replaced no correct leader in 60 s, and p99 was 562 in place of 797, one run each. Healthy phases had 312 and 331, and those before these changes 289 to 357.
 
 ## 40,000 hosts, 20 ms apart
 
