@@ -112,6 +112,22 @@ func (c *Committer) GetSize() int64 { return ledger.GetHeadSize(c.head) }
 // GetTargetSize returns the size of the target, or 0.
 func (c *Committer) GetTargetSize() int64 { return ledger.GetHeadSize(c.target) }
 
+// GetExecutionLag returns by how many entries some correct peer has executed more than this replica, or 0.
+func (c *Committer) GetExecutionLag() int64 {
+	sizes := make([]int64, 0, schema.MaxMembers)
+	for _, member := range c.GetChain().Latest().Members {
+		if early := c.early[member.ID]; len(early) > 0 {
+			sizes = append(sizes, early[len(early)-1].Size)
+		}
+	}
+	maxFaulty := c.GetChain().Latest().MaxFaulty()
+	if len(sizes) <= maxFaulty {
+		return 0
+	}
+	slices.Sort(sizes)
+	return max(sizes[len(sizes)-1-maxFaulty]-c.Executor.GetSize(), 0)
+}
+
 func (c *Committer) appendPending(batches []*ledger.Batch) {
 	for _, batch := range batches {
 		head := schema.Head{Tree: batch.Tree, Seal: batch.View.Seal(), SealProof: batch.SealProof}

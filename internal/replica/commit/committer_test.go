@@ -96,3 +96,14 @@ func TestHeadThatContradictsTheLogStopsTheReplica(t *testing.T) {
 		t.Errorf("a fork gives failure %v and head %v, expected a failure and no head", f.Failure, f.committed)
 	}
 }
+
+func TestExecutionLagIsThatBehindACorrectPeer(t *testing.T) {
+	f := newFixture(t)
+	size := f.committer.Executor.GetSize()
+	for index, step := range []struct{ lead, expected int64 }{{1 << 40, 0}, {1 << 50, 0}, {30, 30}, {20, 30}, {50, 50}} {
+		f.committer.ReceiveCosign(f.Peers.List()[index], &peermsg.Cosign{Size: size + step.lead})
+		if lag := f.committer.GetExecutionLag(); lag != step.expected {
+			t.Errorf("lag is %d after %d peers' cosignatures, expected %d", lag, index+1, step.expected)
+		}
+	}
+}

@@ -41,8 +41,11 @@ type Config struct {
 		IsLogged(r *ordering.Request) bool
 		PredictFirstIndex(slot uint64) (index int64, predictable bool)
 	}
-	Committer interface{ GetHead() *schema.Head }
-	Signer    interface {
+	Committer interface {
+		GetExecutionLag() int64
+		GetHead() *schema.Head
+	}
+	Signer interface {
 		BuildReply(index int64, head *schema.Head, signature *schema.Signature) protocol.Message
 		Sign(targets []issuer.Target, lane issuer.Lane, timeout time.Duration, done func(issuer.Target, schema.Signature, error))
 		SignEarly(targets []issuer.Target)

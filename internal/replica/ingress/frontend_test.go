@@ -21,6 +21,7 @@ type fixture struct {
 	head          *schema.Head
 	quorumRefusal *schema.Refusal
 	roundTrip     time.Duration
+	executionLag  int64
 	forwarded     []*ordering.Request
 	// longestForward is the most requests of one call.
 	longestForward int
@@ -31,6 +32,7 @@ type fixture struct {
 }
 
 func (f *fixture) GetHead() *schema.Head        { return f.head }
+func (f *fixture) GetExecutionLag() int64       { return f.executionLag }
 func (*fixture) IsResendDue(time.Duration) bool { return false }
 
 func (f *fixture) ForwardRequests(requests []*ordering.Request, _, mayBundle bool) {

@@ -13,6 +13,13 @@ const (
 	minUnexecuted       = unexecutedPerMember / 8
 )
 
+// computeUnexecutedLimit counts the entries by which this replica lags its peers against its window. Every quorum may need it,
+// so it leaves the requests' checks, signatures and replies to those that have time. See journal/burst-windows.md.
+func (f *Frontend) computeUnexecutedLimit() int {
+	limit := f.computeMaxUnexecuted(f.countLoad()) + f.countUnexecutedInTransit()
+	return max(limit-int(min(f.Committer.GetExecutionLag(), int64(limit))), minUnexecuted+f.countInTransit())
+}
+
 // computeMaxUnexecuted returns this replica's share in proportion to its backlog, so that unequal backlogs
 // end together. See journal/burst-roofline.md.
 func (f *Frontend) computeMaxUnexecuted(ownLoad int) int {

@@ -33,7 +33,7 @@ func (f *Frontend) fillWindow() {
 		f.moveToWindow(s)
 	}
 	var unchecked []*submission
-	maxUnexecuted, windowLimit := f.computeMaxUnexecuted(f.countLoad())+f.countUnexecutedInTransit(), f.windowLimit.Get(f.Scheduler.Now())
+	maxUnexecuted, windowLimit := f.computeUnexecutedLimit(), f.windowLimit.Get(f.Scheduler.Now())
 	for f.unexecutedCost+f.checkingCost < admission.MaxWindowCost && len(f.forwarded)+f.checkingCount < maxUnexecuted {
 		s := f.popForWindow(windowLimit - f.windowRequests - f.checkingCount)
 		if s == nil {

@@ -14,13 +14,14 @@ import (
 	"github.com/lomafreight/septet/internal/testing/envtest"
 )
 
-func TestUnexecutedWindowGrowsWithTheRateAndTheDistance(t *testing.T) {
+func TestUnexecutedWindowFollowsTheRateTheDistanceAndTheLag(t *testing.T) {
 	for _, test := range []struct {
-		roundTrip time.Duration
-		expected  int
-	}{{0, unexecutedPerMember}, {70 * time.Millisecond, admission.MaxWindowCost}} {
+		roundTrip    time.Duration
+		executionLag int64
+		expected     int
+	}{{0, 0, unexecutedPerMember}, {70 * time.Millisecond, 0, admission.MaxWindowCost}, {0, 24, unexecutedPerMember - 24}, {0, 5000, minUnexecuted}} {
 		f := newFixture(t)
-		f.roundTrip, f.frontend.Peers = test.roundTrip, loadedPeers{&f.Peers}
+		f.roundTrip, f.executionLag, f.frontend.Peers = test.roundTrip, test.executionLag, loadedPeers{&f.Peers}
 		for range 8000 {
 			f.frontend.windowLimit.ObserveAnswer(f.Clock.Now(), time.Millisecond, 0)
 		}

@@ -24,8 +24,8 @@ const warmUpRequestCount = 8000
 type Burst struct {
 	Storm
 	RequestCount int
-	// CoreCount is that of each replica.
-	CoreCount float64
+	// CoreCount is that of each replica, and Slowdown that of the third.
+	CoreCount, Slowdown float64
 }
 
 // Run writes a timeline, the rate between 30% and 80% of the certificates, and what each correct replica has waited for meanwhile.
@@ -37,7 +37,7 @@ func (b Burst) Run(output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	c.CoreCount = b.CoreCount
+	c.CoreCount, c.Replicas[2].Slowdown = b.CoreCount, b.Slowdown
 	leafKey, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), c.GenerateKey().Seed())
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ func main() {
 	roundTrip := flag.Duration("round-trip", 70*time.Millisecond, "`duration` of a round trip between sites")
 	var loss sim.RegionLoss
 	flag.IntVar(&loss.EndpointCount, "lost-endpoints", 0, "`number` of endpoints to withdraw, in place of the burst; -requests then arrive over 14 s")
-	flag.Float64Var(&loss.Slowdown, "slowdown", 0, "`fraction` by which r3 is slower during the withdrawal")
+	flag.Float64Var(&burst.Slowdown, "slowdown", 0, "`fraction` by which r3 is slower")
 	flag.Parse()
 	if burst.SiteDelay = *roundTrip / 2; burst.Fault != "" {
 		burst.FaultyReplicas = strings.Split(*faulty, ",")
@@ -33,7 +33,7 @@ func main() {
 	debug.SetGCPercent(100)
 	run := burst.Run
 	if loss.EndpointCount > 0 {
-		loss.Storm, loss.CoreCount, loss.DeadHostCount = burst.Storm, burst.CoreCount, (loss.EndpointCount+99)/100
+		loss.Storm, loss.CoreCount, loss.Slowdown, loss.DeadHostCount = burst.Storm, burst.CoreCount, burst.Slowdown, (loss.EndpointCount+99)/100
 		loss.Duration, loss.RequestsPerSecond = 14*time.Second, max(burst.RequestCount/14, 1)
 		run = loss.Run
 	}
