@@ -36,6 +36,7 @@ type Config struct {
 		IsResendDue(sentAt time.Duration) bool
 	}
 	Executor interface {
+		CountWithdrawingHosts() int
 		GetSlot() uint64
 		GetView() *state.View
 		IsLogged(r *ordering.Request) bool

@@ -15,6 +15,8 @@ const (
 	minLightLoad           = 64
 	lightRequestsPerSecond = 4000
 	roundTripsPerRequest   = 3
+	// The endpoints of maxLightWithdrawal hosts that go down together, as in a region's loss, need that time. See journal/region-loss.md.
+	maxLightWithdrawal = 256
 	// A backlog takes about twice as many round trips, for its bundles and for the second round of its signatures. It moves in
 	// batches, each of which waits for the slowest member of a quorum. So a window holds twice what is in transit, or that member idles between them.
 	backlogNetworkFactor = 2 * transitHeadroom
@@ -51,7 +53,8 @@ func (f *Frontend) getNetworkTime() time.Duration {
 
 // isLoadLight reports whether this replica takes hedges and signs early. Distance explains no request outside the window.
 func (f *Frontend) isLoadLight() bool {
-	return f.countLoad()-min(f.windowRequests, f.countInTransit())-f.countStalled() < minLightLoad
+	return f.countLoad()-min(f.windowRequests, f.countInTransit())-f.countStalled() < minLightLoad &&
+		f.Executor.CountWithdrawingHosts() < maxLightWithdrawal
 }
 
 // A stallAllowance holds the largest result of countStalled until expiresAt.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -76,6 +77,25 @@ func TestArrivalsAreCheckedTogetherOnlyUnderLoad(t *testing.T) {
 		earlyCount := len(f.forwarded)
 		if f.Clock.RunFor(admissionInterval); earlyCount != expected || len(f.forwarded) != earlierCount+1 {
 			t.Errorf("%d requests were forwarded at once and %d in all, expected %d and %d", earlyCount, len(f.forwarded), expected, earlierCount+1)
+		}
+	}
+}
+
+// A withdrawingExecutor withdraws the endpoints of hostCount hosts.
+type withdrawingExecutor struct {
+	*ordering.Executor
+	hostCount int
+}
+
+func (e withdrawingExecutor) CountWithdrawingHosts() int { return e.hostCount }
+
+func TestMassWithdrawalDeclinesHedges(t *testing.T) {
+	f := newFixture(t)
+	executor, _ := f.frontend.Executor.(*ordering.Executor)
+	for _, hostCount := range []int{maxLightWithdrawal - 1, maxLightWithdrawal} {
+		f.frontend.Executor = withdrawingExecutor{executor, hostCount}
+		if refusal := f.frontend.checkHedge(admission.Payer{}); (refusal != nil) != (hostCount == maxLightWithdrawal) {
+			t.Errorf("with %d withdrawing hosts, a hedge gets %v", hostCount, refusal)
 		}
 	}
 }

@@ -62,6 +62,8 @@ type Executor struct {
 	refusals    refusalHistory
 	// nextPredictableSlot is predictionPause slots after the last one with a request that added no entry.
 	nextPredictableSlot uint64
+	// downHostCount is that of view, and withdrawnHostCount that of the last view without queued endpoints.
+	downHostCount, withdrawnHostCount int
 
 	batchCount      uint64
 	commitDurations histogram.Histogram
@@ -75,6 +77,7 @@ func (e *Executor) Init(config ExecutorConfig, stored *ledger.Stored) {
 	e.tree = last.Tree
 	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
 	e.refusals.skipTo(e.GetSlot())
+	e.observeDownHosts(last.View.CountDownHosts(), false)
 	e.verifier = newVerifier(e.Scheduler, e.GetChain().GenesisHash())
 }
 
@@ -101,6 +104,16 @@ func (e *Executor) GetView() *state.View { return e.view.Load() }
 
 // GetSlot returns the last executed slot.
 func (e *Executor) GetSlot() uint64 { return e.GetView().Seal().Slot }
+
+// CountWithdrawingHosts returns by how many the hosts that are down have grown since no endpoint was queued. One host
+// can keep the queue long, and cannot raise this.
+func (e *Executor) CountWithdrawingHosts() int { return max(e.downHostCount-e.withdrawnHostCount, 0) }
+
+func (e *Executor) observeDownHosts(count int, hasQueuedEndpoints bool) {
+	if e.downHostCount = count; !hasQueuedEndpoints {
+		e.withdrawnHostCount = count
+	}
+}
 
 // GetSharingID returns 0 before the first key generation.
 func (e *Executor) GetSharingID() uint64 {

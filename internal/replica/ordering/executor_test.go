@@ -115,3 +115,16 @@ func TestOnlyAnAcceptedRaiseOfTheMaxClockSkewAdmitsItsBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyHostsThatGoDownWhileEndpointsAreQueuedCountAsWithdrawing(t *testing.T) {
+	var executor Executor
+	for _, step := range []struct {
+		downCount          int
+		hasQueuedEndpoints bool
+		expected           int
+	}{{1000, false, 0}, {1000, true, 0}, {1300, true, 300}, {900, true, 0}, {1400, false, 0}} {
+		if executor.observeDownHosts(step.downCount, step.hasQueuedEndpoints); executor.CountWithdrawingHosts() != step.expected {
+			t.Errorf("%d hosts are withdrawing after %+v", executor.CountWithdrawingHosts(), step)
+		}
+	}
+}

@@ -162,6 +162,7 @@ func (e *Executor) startAppendJob(slotCount int, job func() ([]*ledger.Batch, er
 func (e *Executor) advanceTo(last *ledger.Batch) {
 	previous := e.view.Swap(last.View)
 	e.tree = last.Tree
+	e.observeDownHosts(last.View.CountDownHosts(), last.View.HasQueuedEndpoints())
 	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
 	slot := e.GetSlot()
 	e.prepared = slices.DeleteFunc(e.prepared, func(b *Batch) bool { return b.Slot <= slot })
