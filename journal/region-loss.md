@@ -82,10 +82,14 @@ That withdraws 70,000 endpoints beside 1,000 requests a second, with a member of
 
 At the full size (b1f17fce, one run), r2's machine took twice as long for a slot as the others', and the lost region held the leader. The p99 was 1,082 ms, no lookup was refused, and the last endpoint left DNS after 33.3 s.
 
+**Copies took the saturated member's time.** In a second run (daf19a3e: 1,082 ms and 32.8 s) the slowest member used 3.4 of its 4 threads, and the replicas together were the entry of 11,000 requests a second for 5,500 distinct ones, each certificate with its own signature.
+So a load is no longer light once 256 more hosts are down than when the queue was last empty: replicas then take no hedge and do not sign early. On the same machines the last endpoint left after 31.8 s in place of 33.8, and a replica had 1,454 requests a second in place of 1,875.
+That is one run each, and stolen time spoiled the second one's latencies: its p99 was 1,644 ms, and over 1,100 before the marks. It counted queued incarnations, of which a second reader kept 331 queued from one host with the default quotas.
+
 **Two faults of the first version,** neither of which reached main. The padding of an admin recovery counted as slots in flight, so queued endpoints held its first batch for good; a second reader found that. And the search for a mark read requests that were still being verified, which the simulator's twins found.
 
-**What stands in the way of 30 s.** The first mark commits after 18.3 s, and the last change needs 2 s to reach every resolver. That leaves 9.7 s for 186 slots, or 52 ms each. In that run r2 ran and sealed for 47% and 46% of the 40 s, and the others for 22 to 30%.
-So the quorum's slowest member needed about 70 ms for a slot, and no pacing helps. On r3, the lost endpoints cost about 2.7 s to run, 5 s to hash, and 2.3 s to list for the relays.
+**What stands in the way of 30 s.** The first mark commits after 18.3 s, and the last change needs 2 s to reach every resolver. That leaves 9.7 s for 186 slots, or 52 ms each. In the first run r2 ran and sealed for 47% and 46% of the 40 s, and the others for 22 to 30%.
+So the quorum's slowest member needed about 70 ms for a slot, and no pacing helps. On r3 of the first run, the lost endpoints cost about 2.7 s to run, 5 s to hash, and 2.3 s to list for the relays.
 
 ## Open
 
