@@ -240,6 +240,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A revoked host joined under another name with its token](authorization/revoked-host-keeps-its-token.md)
 - [A full page of released certificates overwrote another](authorization/shared-page-overwritten.md)
 - [State version 3 barred a token that followed a revocation under version 2](authorization/tokens-upgrade-bars-later-token.md)
+- [A short certificate of a fast leader is not yet valid](authorization/short-lifetime-not-yet-valid.md)
 
 ## Commands and status
 
