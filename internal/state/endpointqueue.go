@@ -22,6 +22,9 @@ const (
 	registrationsPerTurn = 256
 	// turnsPerScan elements of the queue are read at once.
 	turnsPerScan = 512
+	// A visit also reads the instance's other registrations, so the cost of a host's turns grows with the square of its processes. Once
+	// it has read sharedReadsPerScan of those, its further turns of that scan only go to the end of the queue, for deferralCost each.
+	sharedReadsPerScan, deferralCost = registrationsPerTurn, 1 + statusChangeCost
 )
 
 // A queuedUpdate record is an element of the queue.
@@ -54,6 +57,11 @@ func (t *transaction) queueEndpointsFrom(record *registry.Incarnation, first tri
 	t.storeRecord(makeQueueKey(record), &queuedUpdate{record.Index, first})
 }
 
+func (t *transaction) requeueEndpoints(record *registry.Incarnation, first trie.Key) {
+	t.queueEndpointsFrom(record, first)
+	t.storeRecord(registry.MakeIncarnationKey(record.Index), record)
+}
+
 // HasQueuedEndpoints reports whether the next batch has endpoints to update, even if it has no request.
 func (v *View) HasQueuedEndpoints() bool {
 	return v.records.Subtree(kindQueuedUpdate.prefix()).Len() > 0
@@ -70,14 +78,21 @@ func (t *transaction) updateQueuedEndpoints() {
 		if len(updates) == 0 {
 			return
 		}
-		for ; len(updates) > 0 && budget > 0; updates = updates[1:] {
-			budget -= t.runTurn(updates[0], budget)
+		for sharedReadCounts := map[string]int{}; len(updates) > 0 && budget > 0; updates = updates[1:] {
+			budget -= t.runTurn(updates[0], budget, sharedReadCounts)
 		}
 	}
 }
 
 // runTurn updates the next endpoints of one incarnation, and returns the part of budget that it has used.
-func (t *transaction) runTurn(update *queuedUpdate, budget int) (cost int) {
+// SharedReadCounts has, by host, the other registrations that the turns of this scan have read.
+func (t *transaction) runTurn(update *queuedUpdate, budget int, sharedReadCounts map[string]int) (cost int) {
+	record, _ := loadIncarnation(t.records, update.Index)
+	sharedReadCount := sharedReadCounts[record.Host]
+	if sharedReadCount >= sharedReadsPerScan {
+		t.requeueEndpoints(record, update.First)
+		return deferralCost
+	}
 	var keys, instanceKeys []trie.Key
 	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(update.Index), update.First) {
 		if keys = append(keys, key); len(keys) > registrationsPerTurn {
@@ -85,23 +100,26 @@ func (t *transaction) runTurn(update *queuedUpdate, budget int) (cost int) {
 		}
 		instanceKeys = append(instanceKeys, makeInstanceKey(decodeRecord[registry.Registration](value).Name))
 	}
-	record, _ := loadIncarnation(t.records, update.Index)
 	owner, _ := loadHost(t.records, record.Host)
 	t.rewrittenLeafCount = 0
 	visitedCount := 0
-	for ; visitedCount < len(instanceKeys) && cost+t.rewrittenLeafCount < budget; visitedCount++ {
+	for ; visitedCount < len(instanceKeys) && cost+t.rewrittenLeafCount < budget && sharedReadCount < sharedReadsPerScan; visitedCount++ {
 		if visitedCount%prefetchCount == 0 {
 			buffer := t.indexes.prefetchKeys[:prefetchCount]
 			t.records.PrefetchValues(buffer[:copy(buffer, instanceKeys[visitedCount:])])
 		}
 		value, _ := t.records.Get(instanceKeys[visitedCount])
-		cost += t.updateEndpoint(decodeInstance(instanceKeys[visitedCount], value), owner, record)
+		target := decodeInstance(instanceKeys[visitedCount], value)
+		sharedReadCount += len(target.Registrations.listElements()) - 1
+		cost += t.updateEndpoint(target, owner, record)
+	}
+	if sharedReadCount > 0 {
+		sharedReadCounts[record.Host] = sharedReadCount
 	}
 	t.updatedEndpointCount += visitedCount
 	workcount.Add(workcount.EndpointUpdate, visitedCount)
 	if visitedCount < len(keys) {
-		t.queueEndpointsFrom(record, keys[visitedCount])
-		t.storeRecord(registry.MakeIncarnationKey(record.Index), record)
+		t.requeueEndpoints(record, keys[visitedCount])
 	} else {
 		t.records.Delete(makeQueueKey(record))
 	}

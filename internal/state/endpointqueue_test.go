@@ -78,6 +78,53 @@ func TestLargeProcessIsWithdrawnWithinTheBudgetAndDelaysNoOther(t *testing.T) {
 	h.checkIncarnations()
 }
 
+// A visit reads every registration of its instance, so each of these processes could take a whole batch.
+func TestProcessesThatShareInstancesDelayNoOtherHost(t *testing.T) {
+	t.Parallel()
+	const processCount, instanceCount = 600, 9
+	h := newServingHarness(t)
+	victim := h.startProcess("h2", "agent")
+	h.accept(victim.signRegister("a", "10.0.0.1:1"), h.sign("h2", makeIssue("other", otherAddress)))
+	key, requests := h.deriveKey("h1"), make([]VerifiedRequest, processCount)
+	openAll := func(predecessors []int64) []int64 {
+		for number := range requests {
+			requests[number] = h.makeUnsigned(key, &schema.OpenIncarnation{Process: fmt.Sprint("p", number), Predecessor: schema.IncarnationID(predecessors[number])})
+		}
+		return h.executeUnsigned(requests)
+	}
+	ids := openAll(make([]int64, processCount))
+	for _, id := range ids {
+		var registrations []VerifiedRequest
+		for number := range instanceCount {
+			name := schema.InstanceName{Service: "web-shared", Instance: fmt.Sprint("i", number)}
+			registrations = append(registrations, h.makeUnsigned(key, &schema.Register{Name: name, Address: "10.0.0.2:1", Incarnation: schema.IncarnationID(id)}))
+		}
+		h.executeUnsigned(registrations)
+	}
+	openAll(ids)
+	h.follower = h.restoreMachine()
+
+	victim.kill()
+	h.execute()
+	h.requireAddresses("web-shop", otherAddress)
+	requireEqual(t, "backlog", h.getView().HasQueuedEndpoints(), true)
+
+	h.accept(h.sign("r1", h.pollIndexes(3, listIndexes(1+processCount)...)))
+	for range instanceCount {
+		h.execute()
+	}
+	requireEqual(t, "backlog after the mark of all processes", h.getView().HasQueuedEndpoints(), false)
+	h.checkIncarnations()
+}
+
+func listIndexes(count int) []uint32 {
+	indexes := make([]uint32, count)
+	for index := range indexes {
+		indexes[index] = uint32(index)
+	}
+	return indexes
+}
+
 // startFleet enrols hostCount hosts with one incarnation each, and returns their keys and IDs.
 func (h *harness) startFleet(hostCount int) (hostKeys []schema.PublicKey, ids []int64) {
 	h.accept(h.signAsAdmins(h.makeToken("fleet", "web", 1<<24)))
@@ -91,11 +138,7 @@ func (h *harness) startFleet(hostCount int) (hostKeys []schema.PublicKey, ids []
 
 // signMarks returns the requests that mark the first count indexes down.
 func (h *harness) signMarks(count int) (requests []*schema.Request) {
-	indexes := make([]uint32, count)
-	for index := range indexes {
-		indexes[index] = uint32(index)
-	}
-	for polled := range slices.Chunk(indexes, schema.MaxIncarnationsPerPoll) {
+	for polled := range slices.Chunk(listIndexes(count), schema.MaxIncarnationsPerPoll) {
 		requests = append(requests, h.sign("r1", h.pollIndexes(3, polled...)))
 	}
 	return requests

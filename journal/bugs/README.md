@@ -291,6 +291,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Endpoints and heartbeats
 
 - [The members abstain for good, and no process is marked](endpoints/abstention-without-end.md)
+- [One host's processes delay the withdrawals of all others](endpoints/shared-instances-fill-the-queue.md)
 - [Liars delay a mark with an expiring vote or a replayed nonce](endpoints/liars-spoil-polls.md)
 - [A starting process sends no heartbeat until it has its listing](endpoints/heartbeats-wait-for-the-listing.md)
 - [Closing a client could log that its endpoints cannot be restored](endpoints/close-warns-about-down-mark.md)
