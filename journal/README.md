@@ -140,6 +140,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Each registration belongs to one incarnation of one process](incarnations.md)
 - [Heartbeats are dated rows with acknowledgements](heartbeat-rows.md)
 - [Heartbeats take a relay, then datagrams, then a connection](heartbeat-paths.md)
+- [An independent attack on endpoints, on real processes](endpoints-on-real-processes.md)
 - [A lost region leaves DNS through the endpoint queue](region-loss.md)
 
 ## Storage and auditing

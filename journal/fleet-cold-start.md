@@ -25,7 +25,7 @@ made 354 dials, a replica had 87 sockets, and no host was marked.
 ## The full size again
 
 With all of these and the other gains of that day (99a005dc), a cold restart took 63.4 s, with 23,000 dials, 2,069 sockets and 3.3 GB. The sockets came with the replicas' start, probably from the 2,000 hosts with a resolver.
-Three hosts that the generator starts last were marked after 33 s; I did not find out whether they had started. A quorum served after 7 s, and the log grew at its full rate after 24 s.
+Three hosts that the generator starts last were marked after 33 s; [a starved generator causes that](endpoints-on-real-processes.md#the-three-marks-of-a-cold-restart), but the logs of this run are gone. A quorum served after 7 s, and the log grew at its full rate after 24 s.
 A relay admitted no key, and so served no listing, until its mirror had filled, 7 to 9 s after the quorum. It now admits keys to listings before that, with a permit of their own.
 The first certificate then came after 11.3 s in place of 16.6 (92ff53b5). That run took 68.6 s, since its busier machines added 22,000 entries a second in place of 27,000.
 

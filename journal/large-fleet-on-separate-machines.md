@@ -30,7 +30,7 @@ Real agents run beside the shards, which check their DNS answers against the sam
 ## What failed
 
 - **517 answers were called wrong after a stall of 46 s.** Each lacked an endpoint whose removal had a later receipt or none. No live host was marked, and the census was right. A removal that times out after 30 s can commit without a receipt, and its repetition
-  then has a later index. The checker now treats the index of a repeated removal as an upper bound. This cause is inferred from the code: the message did not name the removal, as it does now, and no such stall has recurred.
+  then has a later index. The checker now treats the index of a repeated removal as an upper bound. This cause was inferred from the code, and [a repetition of the stall has confirmed it](endpoints-on-real-processes.md#the-large-fleets-checker).
 - **The first resumed run reached the old coordinator**, which was still waiting for the last disconnection. That one now closes its listener first.
 - **The hypervisor withholds up to 65% of some machines' time**, and different ones in each cluster. A synthetic load of 6 s showed at most 4% on the same machines, so choosing by it was useless, and replicas of 8 cores were hit too. The report prints the worst share.
   With r1 and r2 paused every other replica is needed, so one such machine decides a faulty phase.
