@@ -65,4 +65,4 @@ A real host has its own ports. That run was not repeated.
 ## Open
 
 - That fifth is an estimate. A longer interval between dials that the kernel has refused would lower it.
-- Hosts behind one NAT address or in one /64 share one grant of the reserve, so a liar among them can hold their renewals until the forced delay. Grants for host keys would end that.
+- Hosts behind one NAT address or in one /64 share one grant of the reserve, so a liar among them can hold their renewals until the forced delay. Grants for host keys would end that. `sim.KnownBugLiarWithTheHostsAddressHoldsARenewal` shows it.
