@@ -50,7 +50,7 @@ func NewSource(server client.WithWatch, kind schema.GroupVersionKind, selectors 
 
 // compactLists compacts each page of a list. A reflector would otherwise hold every complete object at once, if the API
 // server cannot stream them in a watch.
-func compactLists(source toolscache.ListerWatcherWithContext) toolscache.ListerWatcher {
+func compactLists(source toolscache.ListerWatcherWithContext, compact func(runtime.Object) runtime.Object) toolscache.ListerWatcher {
 	listPage := func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
 		options.Limit, options.ResourceVersion, options.ResourceVersionMatch = pageSize, "", "" // The API server ignores Limit at version "0".
 		list, err := source.ListWithContext(ctx, options)
@@ -63,7 +63,7 @@ func compactLists(source toolscache.ListerWatcherWithContext) toolscache.ListerW
 		}
 		page := &metainternalversion.List{ListMeta: metav1.ListMeta{ResourceVersion: listMeta.GetResourceVersion(), Continue: listMeta.GetContinue()}}
 		return page, meta.EachListItem(list, func(item runtime.Object) error {
-			page.Items = append(page.Items, Compact(item))
+			page.Items = append(page.Items, compact(item))
 			return nil
 		})
 	}

@@ -49,9 +49,17 @@ func NewStore[T any](kind schema.GroupVersionKind, source toolscache.ListerWatch
 
 // Run follows the API server until ctx ends.
 func (s *Store[T]) Run(ctx context.Context) {
-	toolscache.NewReflectorWithOptions(compactLists(s.source), nil, storeWriter[T]{s}, toolscache.ReflectorOptions{
+	toolscache.NewReflectorWithOptions(compactLists(s.source, s.compactListed), nil, storeWriter[T]{s}, toolscache.ReflectorOptions{
 		Name: s.Kind.Kind, TypeDescription: s.Kind.String(), Backoff: &wait.Backoff{Duration: reconnectDelay, Jitter: 1},
 	}).RunWithContext(ctx)
+}
+
+// compactListed returns the stored object if complete has its version, so that a second list does not double the memory.
+func (s *Store[T]) compactListed(complete runtime.Object) runtime.Object {
+	if stored := s.Get(getKey(complete)); stored != nil && getResourceVersion(stored) == getResourceVersion(complete) {
+		return any(stored).(runtime.Object)
+	}
+	return Compact(complete)
 }
 
 // WaitUntilFilled returns false if ctx ends before the first list.
@@ -153,7 +161,7 @@ func (w storeWriter[T]) Delete(object any) error {
 	return w.Bookmark(getResourceVersion(object))
 }
 
-// Replace takes compact objects, and reports only those that have changed. The deletions come first, since they are urgent.
+// Replace takes the results of compactListed, and reports only those that have changed. The deletions come first, since they are urgent.
 func (w storeWriter[T]) Replace(objects []any, version string) error {
 	isListed := make(map[types.NamespacedName]bool, len(objects))
 	for _, object := range objects {
@@ -165,8 +173,8 @@ func (w storeWriter[T]) Replace(objects []any, version string) error {
 		}
 	}
 	for _, object := range objects {
-		if stored := w.Get(getKey(object)); stored == nil || getResourceVersion(stored) != getResourceVersion(object) {
-			w.setObject(getKey(object), object.(*T))
+		if key, listed := getKey(object), object.(*T); w.Get(key) != listed {
+			w.setObject(key, listed)
 		}
 	}
 	defer w.markFilled()
@@ -183,6 +191,6 @@ func (w storeWriter[T]) Bookmark(version string) error {
 func (storeWriter[T]) Resync() error { return nil }
 
 // Transformer compacts each object of a streamed list as it arrives.
-func (storeWriter[T]) Transformer() toolscache.TransformFunc {
-	return func(object any) (any, error) { return Compact(object.(runtime.Object)), nil }
+func (w storeWriter[T]) Transformer() toolscache.TransformFunc {
+	return func(object any) (any, error) { return w.compactListed(object.(runtime.Object)), nil }
 }
