@@ -152,8 +152,12 @@ Those three variants also spared the coordinator its own proof. That was not kep
 No fixed number of workers meets both targets. A share holds a core for 4 ms, Go has no priorities, and `bigmod` cannot yield within an exponentiation. Threads with a low priority would stall each collection on a busy machine.
 So the number follows the other traffic. The price is that a replica of four cores signs only about 190 RSA certificates a second beside 30 or more others.
 
+With both changes, three runs of `SECONDS_EACH=10 tools/fleet/measure-floors rsa rsa-flood` gave 137, 121 and 120 ms with two liars. Beside the flood they gave 74, 94 and 89 ms, while the processors waited 13, 66 and 65 s for their host.
+The healthy case was not run beside them, so the flood's own part of the two misses is unknown.
+
 ## Open
 
 - Nobody has compared the code with the text of the paper.
+- Time `healthy` and `rsa-flood` alternately on a quiet host.
 - The self-signed anchor under a company's CA, as above.
 - A healthy cluster computes seven shares where five suffice. Asking five first would give 40% more capacity, and a retry after each silent member.
