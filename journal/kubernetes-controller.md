@@ -77,7 +77,7 @@ That also gives the roots to clusters without ClusterTrustBundles. HTTP serves C
 
 k8s.io/api has no `v1alpha1` PodCertificateRequest any more, and cert-manager's types need other library versions. Both are read as unstructured JSON into one struct.
 conda-forge's newest Kubernetes is 1.34.3, so CI runs `v1alpha1`, and checks the status for `v1` against the published type. `.ci/run kubernetes-v1` builds 1.37.2 from its Go modules, which took
-about 8 minutes on four threads. Every test passes in that mode, with `v1` and its kubelet. `v1beta1` has not run.
+about 10 minutes on four threads. Every test passes in that mode, with `v1` and its kubelet. `v1beta1` has not run.
 
 A second reading of the election, the join and the RSA issuer found [one bug](bugs/endpoints/kubernetes-successor-with-outdated-watch.md), and no way to another namespace's identity.
 
