@@ -38,7 +38,7 @@ Three later runs with 12,000 pods added 32 and 30, 27 and 32, and 22 and 24 ms, 
 that cause. The 50,000 pods were not repeated. An earlier attempt, with a prebuilt test binary and another `PATH`, failed during its setup in all three runs, for a cause that was not found.
 
 Three runs with 50,000 pods and the [controller's own stores](bugs/endpoints/kubernetes-removal-after-an-outage.md) added 40, 44 and 51 ms at 500 a second, and 128, 167 and 154 ms at 1,000. Their processors waited about 100, 280 and 180 s
-for the host. The leader peaked at 242 to 244 MB, and at 294 to 302 MB once a restart of the API server had made it list again. A second list now reuses each stored object whose version is the same. That was not measured at 50,000 pods.
+for the host. The leader peaked at 242 to 244 MB, and at 294 to 302 MB once a restart of the API server had made it list again. A second list now reuses each stored object whose version is the same. In one pair of runs with 15,000 pods on an overloaded machine, the restart then added 13 MB instead of 22. It was not measured at 50,000 pods.
 
 A request costs the controller 2.3 to 3.2 ms of processor time. At 400 a second that was 19% garbage collection, 17% decoding the watch's JSON and 12% verifying the receipt, whose head few
 requests share at such rates. Protobuf for `v1` would save most of the second, at the price of a second code path that CI cannot run. It was not tried.
