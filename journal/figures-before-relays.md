@@ -1,6 +1,6 @@
 # Figures from before relays carried requests
 
-These were the manual's figures up to 846c52b0, and nearly all precede that commit. [`run-cases.sh`](../docs/fleet-testing.md#storms-on-separate-machines) runs the cases that the tables name.
+These were the manual's figures up to 846c52b0, and nearly all precede that commit. [`run-cases.sh`](../tools/fleet/README.md#storms-on-separate-machines) runs the cases that the tables name.
 
 Unless a section says otherwise, the hardware was seven 4-core VMs placed 3+2+2, 20 ms apart, with the load on other VMs and 200,000 lookups a second. The network ran in user space: it took about one of each
 replica's cores and carried about 40 MB/s a machine. The machines had other tenants, and their speeds differed by up to a factor of two. A single figure is one run.
@@ -118,7 +118,7 @@ and a replica may open 20,000 files. The cases are those of `sparse.cases` and `
 
 ## 1,000 machines
 
-One run of the [fleet scenario](../docs/fleet-testing.md), with 993 one-core hosts and a real agent on each. Those agents ran with four threads, as with `GOMAXPROCS=4`.
+One run of the [fleet scenario](../tools/fleet/README.md#a-scenario-with-an-agent-on-each-machine), with 993 one-core hosts and a real agent on each. Those agents ran with four threads, as with `GOMAXPROCS=4`.
 No request failed, no answer was wrong, and the oldest was 4.9 s. Lookups were refused only around the loss of the site of three replicas.
 The records of ten hosts passed [every check](../internal/testing/history/README.md#the-checks), and ten auditors verified all 878,000 entries.
 

@@ -138,7 +138,7 @@ Those commits lack [congestion signals and the relays' priority](names-freshness
 
 ## The fleet
 
-The scenario of [fleet-testing.md](../docs/fleet-testing.md) ran once at commit 8fd8459 on **90 machines**: the seven replicas in
+The [fleet scenario](../tools/fleet/README.md#a-scenario-with-an-agent-on-each-machine) ran once at commit 8fd8459 on **90 machines**: the seven replicas in
 three sites, and 83 machines of two cores. Those held 993 enrolled hosts, about twelve each. Every host had its own key, a
 real agent with files for 161 instances, and a DNS client on a socket. The 40,000 services were only names and
 certificates. Three auditors followed the log until the power loss. There are no results from 1,000 machines.

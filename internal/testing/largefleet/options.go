@@ -2,7 +2,7 @@
 //
 // Every machine calls Run with the same Options, and starts its part of the layout: replicas, relays, real agents and shards. A shard is a
 // process that runs thousands of host cores on one event loop. Each host has its own key, connections, incarnation and heartbeats, and verifies its
-// own receipts. Only the first hosts have a resolver and a CRL. See docs/fleet-testing.md for what a run leaves out.
+// own receipts. Only the first hosts have a resolver and a CRL. See tools/fleet/README.md for what a run leaves out.
 //
 // Invariants: load without a window is open loop, and each request is timed from its scheduled start, retries included. The schedule and the
 // faults are a function of the Options, so every process derives them alone: the coordinator only exchanges start times, receipts and
