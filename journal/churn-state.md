@@ -67,6 +67,10 @@ So the state levels off at 3.1 GB without its garbage. A replica adds its queues
 The run reached its timeout before it reported the restart. From a tenth and a twentieth, restoring would take 5 to 6 s, and replaying a whole interval up to 7 s more.
 After a storm of 1,600,000, a real replica was ready 3.7 s after `kill -9`, and 14.2 s after a start without data (`RESTART=1 tools/fleet/measure-storm 1600000`, one run).
 
+## A real replica
+
+It also [retained an old state](bugs/recovery/control-comparison-retains-old-state.md).
+
 ## Beyond 2^32 entries
 
 The fleet's log reaches that in 19 days. Reading found no 32-bit index in the store, the proofs, the sequence numbers or the auditor, and a test agreed: it pads a real log with

@@ -161,15 +161,18 @@ func TestStateLevelsOffUnderChurn(t *testing.T) {
 	}
 }
 
-var churnDivisor = flag.Int("churn-divisor", 1, "BenchmarkChurn divides the large fleet by this")
+var (
+	churnDivisor  = flag.Int("churn-divisor", 1, "BenchmarkChurn divides the large fleet by this")
+	churnDuration = flag.Duration("churn-duration", 75*time.Minute, "log time of BenchmarkChurn")
+)
 
-// BenchmarkChurn runs the large fleet for 75 minutes of log time, and then restarts it from a snapshot. Run it with -benchtime 1x -v.
+// BenchmarkChurn runs the large fleet for -churn-duration of log time, and then restarts it from a snapshot. Run it with -benchtime 1x -v.
 func BenchmarkChurn(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(25)) // about that of a replica of this size
 	d := *churnDivisor
 	for b.Loop() {
 		g := newChurnGenerator(b, churnShape{100_000 / d, 1_000_000 / d, 40_000 / d, 1000 / d, time.Hour})
-		for range 5 {
+		for range *churnDuration / (15 * time.Minute) {
 			start := time.Now()
 			g.runFor(15 * time.Minute)
 			elapsed, heapLength := time.Since(start), measureLiveHeap()

@@ -23,7 +23,7 @@ func (h *harness) checkConsumers(before *View) {
 			h.requireNoError(err)
 		}
 	}
-	if view.MayDifferInControl(before) && view.Seal().StateVersion <= MaxStateVersion {
+	if view.GetControlVersion() != before.GetControlVersion() && view.Seal().StateVersion <= MaxStateVersion {
 		_, err := CheckControl(h.genesis, view.BuildControl())
 		h.requireNoError(err)
 	}

@@ -50,10 +50,15 @@ func (v *View) BuildControl() *schema.ControlRecord {
 	}
 }
 
-// MayDifferInControl is a test in constant time that holds if BuildControl differs from that of earlier, which may be nil.
-func (v *View) MayDifferInControl(earlier *View) bool {
-	return earlier == nil || v.cluster != earlier.cluster || v.ceremony != earlier.ceremony
+// A ControlVersion differs between two Views if their BuildControl does. The zero value is that of no View.
+// Unlike a View it holds no trie, so it may be kept for any time.
+type ControlVersion struct {
+	cluster  *cluster
+	ceremony *ceremony
 }
+
+// GetControlVersion takes constant time.
+func (v *View) GetControlVersion() ControlVersion { return ControlVersion{v.cluster, v.ceremony} }
 
 func (v *View) buildKeyState() *keyState {
 	keys := &keyState{Roots: *v.cluster.getRoots(), Sharing: v.ceremony.Active, LastCeremonyID: v.ceremony.LastID, Pending: v.cluster.Pending}

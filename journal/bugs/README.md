@@ -7,6 +7,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 - [A certificate before the RecordLoss kept a lost serial number valid](recovery/certificate-before-record-loss.md)
 - [Clock skew kept a client from repairing its chain after a recovery](recovery/clock-skew-blocks-chain-repair.md)
+- [The comparison of control records retained an old state](recovery/control-comparison-retains-old-state.md)
 - [Consul's API served the endpoints of a dropped branch as fresh](recovery/consul-cache-keeps-dropped-branch.md)
 - [Members accepted a dropped branch that was dated after its recovery](recovery/dropped-branch-dated-after-recovery.md)
 - [A dropped link kept an empty replica from rejoining](recovery/dropped-link-blocks-empty-replica.md)

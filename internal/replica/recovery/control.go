@@ -15,14 +15,14 @@ func (p *Participant) StoreControl() error {
 	}
 	// A replica that replays its log passes through earlier records.
 	isLater := stored.Generation < generation || view.LogSize() > stored.Size
-	if isLater && view.MayDifferInControl(p.observedView) {
+	if isLater && view.GetControlVersion() != p.observedControl {
 		if control := view.BuildControl(); stored.Record == nil || stored.Generation < generation || !control.Equal(stored.Record) {
 			*stored = keystore.StoredControl{Record: control, Generation: generation, Size: view.LogSize()}
 			if err := p.Keys.SetRecord(record); err != nil {
 				return err
 			}
 		}
-		p.observedView = view
+		p.observedControl = view.GetControlVersion()
 	}
 	p.removeLegacyControl(view)
 	return nil

@@ -43,8 +43,8 @@ type Participant struct {
 	Config
 	// fetchGoal is the last tree whose proof a call has given. It is zero before the first.
 	fetchGoal schema.Tree
-	// observedView is the last one whose control record has been compared with the stored one.
-	observedView *state.View
+	// observedControl is the version of the last control record that has been compared with the stored one.
+	observedControl state.ControlVersion
 	// legacyControl is nil once the stored control record covers the files of state version 3.
 	legacyControl *keystore.LegacyControl
 }

@@ -113,7 +113,7 @@ func (k *checker) observeControl(committed *state.View) {
 	if k.controlView != nil && committed.LogSize() <= k.controlView.LogSize() {
 		return
 	}
-	if committed.MayDifferInControl(k.controlView) {
+	if k.controlView == nil || committed.GetControlVersion() != k.controlView.GetControlVersion() {
 		k.controls = append(k.controls, committed.BuildControl())
 	}
 	k.controlView = committed
