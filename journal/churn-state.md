@@ -63,13 +63,48 @@ One run of `BenchmarkChurn` on four cores, with the arena's trigger for bursts:
 | 60 | 3,631 | 3,168 | 2,600 | 7.1 |
 | 75 | 3,721 | 3,218 | 2,579 | 7.1 |
 
-So the state levels off at 3.1 GB without its garbage. A replica adds its queues, name versions and headroom, and I estimate 4 GB for it. No replica has run that hour.
+So the state levels off at 3.1 GB without its garbage.
 The run reached its timeout before it reported the restart. From a tenth and a twentieth, restoring would take 5 to 6 s, and replaying a whole interval up to 7 s more.
 After a storm of 1,600,000, a real replica was ready 3.7 s after `kill -9`, and 14.2 s after a start without data (`RESTART=1 tools/fleet/measure-storm 1600000`, one run).
 
 ## A real replica
 
-It also [retained an old state](bugs/recovery/control-comparison-retains-old-state.md).
+Seven replicas of 83329d92 ran 66 minutes of peak churn with 1,000,000 instances on 10,000 hosts. The largest had 1.8 GB resident at the start, 2.7 at 15 minutes, 3.3 at 30, 4.15 at 45, 4.3 at 57 and **4.8 at 66**.
+A heap profile then showed 4.31 GB: 3.85 of arena regions, 0.19 of timers, 0.11 of key lists and 0.04 of the log's window. Only the arena exceeded the benchmark's figure.
+
+A heap profile cannot say who holds a node, since it charges a region to its first allocation. Reading every field of type `View` found one that
+[retained the state of the last member's renewal](bugs/recovery/control-comparison-retains-old-state.md), for up to half a certificate lifetime. b1d78d9c removes it.
+That fits the soak, whose growth rose after the first renewals at 24 to 30 minutes, but no profile proves that it is the whole excess.
+
+To measure it, a copy of the benchmark kept one `View` and replaced it every 30 minutes. One run each at a quarter of the size, multiplied by four, in MB:
+
+    go test ./internal/state -run '^$' -bench Churn -benchtime 1x -v -cpu 2 -churn-divisor 4 -churn-duration 3h
+
+| Log time, minutes | Live heap | Arena's pages | Live nodes | With the `View`: live heap | Arena's pages | Live nodes |
+|---|---|---|---|---|---|---|
+| 30 | 2,624 | 2,268 | 1,800 | 3,364 | 3,008 | 2,632 |
+| 60 | 3,536 | 3,072 | 2,588 | 4,680 | 4,216 | 3,624 |
+| 75 | 3,648 | 3,140 | 2,568 | 5,060 | 4,552 | 3,848 |
+| 90 | 3,648 | 3,140 | 2,568 | 5,600 | 5,088 | 4,388 |
+| 120 | 3,644 | 3,140 | 2,548 | 5,596 | 5,088 | 4,352 |
+| 180 | 3,644 | 3,140 | 2,552 | 5,664 | 5,156 | 4,360 |
+
+So the retention was bounded, but cost up to 2 GB, and the soak ended before its peak. The copy overstates the soak's first half hour, in which the retained state preceded the fleet.
+Without it the heap is constant from 75 minutes on, as it was for four hours at a twentieth. Of the arena, 18% is garbage or free slots, and that share does not grow.
+
+| After three hours, multiplied by four | Count | MB of values | Kept |
+|---|---|---|---|
+| Instance records | 4,600,000, of which 3,600,000 are tombstones | 787 | a tombstone for an hour, or until its certificates expire |
+| Pages of released certificates | 900,000 | 167 | until they expire |
+| Registrations | 1,000,000 | 55 | while registered |
+| Hosts, with principals, incarnations and processes | 500,000 | 45 | while enrolled |
+| Name leaves | 1,760,000 | not measured | while in use |
+| Timers | 5,600,000 | 224 | until the deadline |
+
+Each leaf adds 144 bytes or more for its header and its inner node, which is half of the live nodes.
+
+A replica also holds 15 s of name versions (about 50 MB, on paper), and the `View` of a snapshot while it writes or serves that. In the soak its resident memory exceeded its live heap by 0.3 to 0.5 GB, which includes 0.2 of headroom.
+**I therefore estimate 4.0 to 4.3 GB, constant after 75 minutes. No replica has run the hour since the fix, and the goal of 4 GB is not shown.**
 
 ## Beyond 2^32 entries
 
@@ -79,3 +114,10 @@ copies of one entry, whose subtrees have one hash for each height, and stores on
 The log then ended at 2^38 entries, after three years at this rate. That was the file of leaf hashes nearing ext4's 16 TiB, and five levels of tiles would have ended it at 2^40. Neither needed a state version:
 the file continues in a second one, and an edge has a sixth level, under its own format version, only once that has a hash. The limit is now 2^43, or 105 years, since a sequence number is a log size and 20 more bits.
 The test at those sizes found [a bug in the auditor](bugs/audit/index-file-for-each-skipped-segment.md).
+
+## Open
+
+- Repeat the soak on b1d78d9c or later, for two hours. Export `arena.ReadStatistics` as metrics first, so that it separates retained nodes from garbage.
+- Tombstones stand in the way of 4 GB: 1.3 GB, because a withheld request is valid for an hour. Keeping them for less needs a new state rule. Without one, leaves without their hash would save 350 MB, and timers and key lists with keys of 8 bytes about 200 MB, on paper.
+- The arena returns only regions without any node, so it probably keeps its peak size after the churn ends. Not measured.
+- At a quarter of the size, on two cores of a busy machine, restoring took 1.9 and 2.9 s, and replaying an interval 2.0 and 1.7 s. A restart in 10 s after an hour of churn is therefore unlikely.

@@ -76,4 +76,4 @@ a second, and no gain: the earlier miss was on a busier machine. Encoding the na
 
 - Both collectors cost in inverse proportion to their headroom, together 13 µs for 340 MB. So each 100 MB that the state saves is worth about 3 µs. Timers and key lists repeat an instance's key three times, in 112 bytes.
 - A release takes 34 to 40 µs in the serial stage, with no single cause above a tenth. That bounds the replay after a restart under churn.
-- No replica has run an hour of peak churn. The [state levels off](churn-state.md#at-full-size) at 3.1 GB, and a replica of a million instances has 2.4 GB before any tombstone, so I estimate 4.0 to 4.3 GB, and over 10 s for a restart.
+- A replica [reached 4.8 GB](churn-state.md#a-real-replica) after an hour of peak churn, while it retained an old state. Without that I estimate 4.0 to 4.3 GB, and over 10 s for a restart.

@@ -67,7 +67,7 @@ Bodies and hashes scale with the average rate of entries. At the full rate the l
 its limit of 2^43 after 105 years. A test covers both sizes.
 
 The state does not grow with the log. A stopped instance leaves a tombstone for an hour or until its certificates expire, whichever is later, and its host keeps a list of those
-certificates. So the state levels off after one hour, or after one lifetime if that is longer. For this fleet it then takes 3.1 GB, or 3.7 GB with its garbage, so give a replica 8 GB:
+certificates. So the state levels off after one hour, or after one lifetime if that is longer. For this fleet it then takes 3.1 GB, or 3.7 GB with its garbage. The [process](churn-state.md#a-real-replica) needs about 0.5 GB more, so give a replica 8 GB:
 
     go test ./internal/state -run '^$' -bench Churn -benchtime 1x -v -cpu 4 -timeout 20m   # 75 minutes of log time
 
