@@ -59,8 +59,9 @@ type peer struct {
 	statusBudget, payloadBudget int
 	// expectedCheckpoint is this member's checkpoint at the peer's previous Status.
 	expectedCheckpoint uint64
-	roundTripTime      time.Duration
-	hasRoundTripTime   bool
+	// minRoundTripTime follows a shorter sample at once, and longer ones within minutes.
+	roundTripTime, minRoundTripTime time.Duration
+	hasRoundTripTime                bool
 }
 
 // New returns the Core that records, the whole WAL in order, describe. Records of earlier epochs

@@ -210,6 +210,11 @@ func TestTimeoutBacksOffAndRecovers(t *testing.T) {
 	if roundTripTime, ok := core.RoundTripTime(1); !ok || (roundTripTime-2*c.delay).Abs() > tickInterval {
 		t.Fatalf("round-trip time is %v, expected about %v", roundTripTime, 2*c.delay)
 	}
+	c.delay = 100 * time.Millisecond
+	c.runFor(5 * time.Second)
+	if smoothed, shortest := core.QuorumRoundTripTime(), core.MinQuorumRoundTripTime(); smoothed < 150*time.Millisecond || shortest > 40*time.Millisecond {
+		t.Fatalf("after 5 s of longer delays the quorum's round trip is %v and its minimum %v, expected about 200 and 20 ms", smoothed, shortest)
+	}
 }
 
 func TestMinorityDoesNotChangeViews(t *testing.T) {

@@ -21,11 +21,20 @@ func (c *Core) RoundTripTime(member schema.MemberID) (roundTripTime time.Duratio
 // QuorumRoundTripTime returns the time within which a quorum answers. Faulty members can raise it no
 // higher than the slowest correct one's, and it is capped for when they are needed to make up the count.
 func (c *Core) QuorumRoundTripTime() time.Duration {
+	return c.selectQuorumTime(func(p *peer) time.Duration { return p.roundTripTime })
+}
+
+// MinQuorumRoundTripTime is the part of QuorumRoundTripTime that is due to distance, and not to load.
+func (c *Core) MinQuorumRoundTripTime() time.Duration {
+	return c.selectQuorumTime(func(p *peer) time.Duration { return p.minRoundTripTime })
+}
+
+func (c *Core) selectQuorumTime(getTime func(*peer) time.Duration) time.Duration {
 	var buffer [schema.MaxMembers]time.Duration
 	roundTrips := buffer[:1] // this member's own
 	for _, p := range c.peers {
 		if p.hasRoundTripTime {
-			roundTrips = append(roundTrips, p.roundTripTime)
+			roundTrips = append(roundTrips, getTime(p))
 		}
 	}
 	slices.Sort(roundTrips)
@@ -38,9 +47,10 @@ func (c *Core) handleEcho(sender *peer, echo *Echo) {
 		return // the Status was sent before a restart or a pause
 	}
 	if !sender.hasRoundTripTime {
-		sender.roundTripTime, sender.hasRoundTripTime = sample, true
+		sender.roundTripTime, sender.minRoundTripTime, sender.hasRoundTripTime = sample, sample, true
 	}
 	sender.roundTripTime += (sample - sender.roundTripTime) / 8
+	sender.minRoundTripTime = min(sample, sender.minRoundTripTime+(sample-sender.minRoundTripTime)/4096)
 }
 
 func (c *Core) refillBudgets() {

@@ -54,8 +54,8 @@ type Config struct {
 		BuildRSAReply(target rsaissuer.Target, head *schema.Head, signature []byte) protocol.Message
 		SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error))
 	}
-	// GetRoundTrip returns the time within which a quorum answers, or zero.
-	GetRoundTrip func() time.Duration
+	// GetRoundTrip returns the time within which a quorum answers, or zero. GetMinRoundTrip omits the members' load.
+	GetRoundTrip, GetMinRoundTrip func() time.Duration
 	// OnRefused gets each refusal of a validly signed request of a known key, unless that is a member's.
 	OnRefused func(signer string, operation schema.Operation, refusal *schema.Refusal)
 	// CheckQuorum returns a refusal unless control requests can be ordered.
@@ -257,7 +257,7 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 			f.rsaBacklog.release(s.rsaPayer, 1)
 		} else {
 			f.windowRequests--
-			f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, backlogNetworkFactor*f.getNetworkTime())
+			f.windowLimit.ObserveAnswer(now, now-s.forwardedAt, f.computeBacklogTime(roundTripsToAnswer))
 			f.estimator.observeAnswer(now, s.forwardedAt)
 		}
 		f.forwarding.Request(f.Scheduler, f.fillWindow)

@@ -20,9 +20,11 @@ type fixture struct {
 	frontend      Frontend
 	head          *schema.Head
 	quorumRefusal *schema.Refusal
-	roundTrip     time.Duration
-	executionLag  int64
-	forwarded     []*ordering.Request
+	// loadDelay is what load adds to roundTrip.
+	loadDelay    time.Duration
+	roundTrip    time.Duration
+	executionLag int64
+	forwarded    []*ordering.Request
 	// longestForward is the most requests of one call.
 	longestForward int
 	// mayBundle is that of the last ForwardRequests.
@@ -54,9 +56,10 @@ func (f *fixture) initFrontend() {
 	checkQuorum := func() *schema.Refusal { return f.quorumRefusal }
 	f.frontend.Init(Config{
 		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Proposer: f, Executor: executor, Committer: f, Signer: signer,
-		GetRoundTrip: func() time.Duration { return f.roundTrip },
-		OnRefused:    func(string, schema.Operation, *schema.Refusal) {},
-		CheckQuorum:  checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
+		GetRoundTrip:    func() time.Duration { return f.roundTrip + f.loadDelay },
+		GetMinRoundTrip: func() time.Duration { return f.roundTrip },
+		OnRefused:       func(string, schema.Operation, *schema.Refusal) {},
+		CheckQuorum:     checkQuorum, CheckServing: checkQuorum, ConfirmHead: func(done func(*schema.Refusal)) { done(nil) },
 	})
 }
 

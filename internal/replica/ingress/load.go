@@ -17,12 +17,11 @@ const (
 	roundTripsPerRequest   = 3
 	// The endpoints of maxLightWithdrawal hosts that go down together, as in a region's loss, need that time. See journal/region-loss.md.
 	maxLightWithdrawal = 256
-	// A backlog takes about twice as many round trips, for its bundles and for the second round of its signatures. It moves in
-	// batches, each of which waits for the slowest member of a quorum. So a window holds twice what is in transit, or that member idles between them.
-	backlogNetworkFactor = 2 * transitHeadroom
-	transitHeadroom      = 2
-	// A bundle is executed within roundTripsToExecution, also if a member does not acknowledge it.
-	roundTripsToExecution = 4
+	// A backlog takes more round trips, for its bundles and for the second round of its signatures.
+	roundTripsToExecution, roundTripsToAnswer = 4, 6
+	// It moves in batches, each of which waits for the slowest member of a quorum. So a window holds transitHeadroom
+	// times what is in transit, or that member idles between them.
+	transitHeadroom = 3
 	// Beside many accounts with few requests, those with backlogs share this fraction of that rate.
 	bulkTransitDivisor = 2
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
@@ -42,8 +41,13 @@ func (f *Frontend) countInTransit() int {
 // countUnexecutedInTransit returns how many unexecuted requests distance calls for, at the rate of this replica's answers.
 // See journal/burst-windows.md.
 func (f *Frontend) countUnexecutedInTransit() int {
-	transitTime := transitHeadroom * roundTripsToExecution * min(f.GetRoundTrip(), maxCountedRoundTrip)
-	return max(f.countInTransit(), int(f.windowLimit.GetAnswerRate()*transitTime.Seconds()))
+	return max(f.countInTransit(), int(f.windowLimit.GetAnswerRate()*f.computeBacklogTime(roundTripsToExecution).Seconds()))
+}
+
+// computeBacklogTime returns what a window allows for roundTripCount round trips. An overload lengthens the measured
+// ones, and must not enlarge the window that causes it.
+func (f *Frontend) computeBacklogTime(roundTripCount time.Duration) time.Duration {
+	return transitHeadroom * roundTripCount * min(f.GetMinRoundTrip(), maxCountedRoundTrip)
 }
 
 // getNetworkTime returns the part of a request's latency that is due to distance.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/internal/state"
@@ -48,4 +49,27 @@ type loadedPeers struct{ *envtest.Peers }
 
 func (loadedPeers) ListResponsiveMembers() []*peers.Peer {
 	return slices.Repeat([]*peers.Peer{{Announced: peermsg.Announce{Load: 2 * admission.MaxWindowCost}}}, 6)
+}
+
+func TestOverloadThatLengthensRoundTripsDoesNotEnlargeTheWindow(t *testing.T) {
+	var limits []int
+	for _, loadDelay := range []time.Duration{0, 130 * time.Millisecond} {
+		f := newFixture(t)
+		f.roundTrip, f.loadDelay = 20*time.Millisecond, loadDelay
+		var submissions []*submission
+		for number := range 100 {
+			encoded := fmt.Append(nil, number)
+			s := f.frontend.addSubmission(encoded, sha256.Sum256(encoded), &waiter{reply: func(protocol.Message) {}})
+			s.Verified.Request, s.inWindow, s.forwardedAt = f.Source.SignEnroll("host"), true, f.Clock.Now()
+			submissions = append(submissions, s)
+		}
+		f.Clock.RunFor(1500 * time.Millisecond)
+		for _, s := range submissions {
+			f.frontend.finishSubmission(s, nil)
+		}
+		limits = append(limits, f.frontend.windowLimit.Get(f.Clock.Now()))
+	}
+	if limits[0] != limits[1] {
+		t.Errorf("the window's limit is %d under load, expected %d as without", limits[1], limits[0])
+	}
 }

@@ -59,7 +59,8 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 	n.frontend.Init(ingress.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		ConfirmHead: func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
-		OnRefused:   n.recordRefusal, CheckQuorum: n.checkQuorum, CheckServing: n.checkServing, GetRoundTrip: n.consensus.GetQuorumRoundTrip,
+		OnRefused:   n.recordRefusal, CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
+		GetRoundTrip: n.consensus.GetQuorumRoundTrip, GetMinRoundTrip: n.consensus.GetMinQuorumRoundTrip,
 	})
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
 	n.proposer.Init(ordering.ProposerConfig{

@@ -417,3 +417,11 @@ func (c *Consensus) GetQuorumRoundTrip() time.Duration {
 	}
 	return c.core.QuorumRoundTripTime()
 }
+
+// GetMinQuorumRoundTrip returns the part of GetQuorumRoundTrip that is due to distance.
+func (c *Consensus) GetMinQuorumRoundTrip() time.Duration {
+	if c.core == nil {
+		return 0
+	}
+	return c.core.MinQuorumRoundTripTime()
+}
