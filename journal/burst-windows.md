@@ -19,10 +19,10 @@ simulates such a burst in five minutes and 7 GB. It found the first three limits
 
 | Limit | Evidence | Change |
 |---|---|---|
-| 2,048 unexecuted requests for each replica, at 400 ms each | simulated: `unexecuted_limit` 100% at 1.3 of 4 cores | The share grows by the replica's rate times eight round trips, up to 4,096. |
+| 2,048 unexecuted requests for each replica, at 400 ms each | simulated: `unexecuted_limit` 100% at 1.3 of 4 cores | The share grows by the replica's rate times twelve round trips, up to 4,096. |
 | A new account had 4 requests in flight, and a host sends 10 | `account_limit` 97% in the first issuance | It starts at 1/32 of its relay's limit, up to the 16 that an idle relay gave it anyway. |
 | With two members down, each bundle waited for their acknowledgements until its timeout | simulated: 265 ms before the proposal, and 235 without that wait | A member that misses a timeout is not awaited until it acknowledges again. That replaces the rule for a view change. |
-| The window allowed 920 ms, and a request took 650 to 1,000. Near that bound it hardly grows | `unanswered_limit` 44%, and 56% once the first limit had gone | An early answer counts up to twice. The window holds twice what is in transit: 1,340 ms. |
+| The window allowed 500 ms and six round trips, and a request took 650 to 1,000. Near that bound it hardly grows | `unanswered_limit` 44%, and 56% once the first limit had gone | An early answer counts up to twice. The window holds three times what is in transit: 1,760 ms. |
 | 2,048 targets in signing sessions, for 500 ms each | `signing.window_limit` 60% at the leader | 4,096. The pools keep their 2,048, which the signers' quota allows at once. |
 | A relay filled its replicas one after the other, with 32 unacknowledged requests for each 10 ms of distance | a request spent 1.8 to 2.6 s after its turn at the relay, and 1.25 s at a replica | Only as many calls wait for a replica's window as that replica can take. |
 | The slowest member of the quorum was saturated, and still the entry of 18% of the requests | its serial stages were 85 to 97% busy, and the fastest machine was 44% idle | A replica subtracts from its unexecuted window the entries by which a correct peer's cosignature leads it. |
@@ -51,13 +51,15 @@ The one-machine command is `septet-fleet large --hosts 30000 --instances 300000 
 
 - **I expected the simulator's gain of 46% on real machines, and got 2%.** There a request took 1.0 s, so the window's bound on time bound as soon as the bound on the count was gone. A batch moves through ten steps, each of which waits for the slowest of five
   machines, and that machine is idle between its batches. A window of exactly what is in transit therefore reaches two thirds of its capacity, as a TCP flow does without a buffer.
+- **My first larger windows broke an overload.** They allowed twelve of the measured round trips, which an overload lengthens to their cap of 150 ms. That was 2.3 s in the window, and it reached main for 50 minutes.
+  The windows now use the shortest recent round trip, and three times what is in transit. On the 43 machines the smoothed round trip had been about 130 ms in a burst, so the allowance there falls from about 2.0 s to 1.8. The full-size figures above precede this change. [overload.md](overload.md#the-shortest-round-trip) has the numbers.
 - **I first doubled every bound of the leader's pool,** which let a faulty leader waste 36% more before its replacement. The urgent lane now has 2,048 units and the other 6,144, so the allowance is unchanged.
 - **I suspected signing sessions with the paused members** for the first 14 s at half the rate. But a coordinator repeated only 2 to 10% of its sessions, and the simulator has no such start. With the relay's queue changed it lasts about 6 s; I did not find its cause.
 - **The leader's link was not a limit:** 12 to 20 MB/s. It would be with liars that read whole proposals and acknowledge no bundle: 32 MB/s at 23,000 a second in the simulator.
 
 ## Costs
 
-- In a saturated cluster a request that is already forwarded waits up to 1.3 s with sites 70 ms apart, and 0.74 s at 20 ms, in place of 0.92 and 0.62. Nothing overtakes it before execution, so a control operation waits about 0.3 s longer at 70 ms.
+- In a saturated cluster a request that is already forwarded waits up to 1.8 s with sites 70 ms apart, and 0.86 s at 20 ms. Before, that was 0.5 s and six measured round trips: at least 0.92 and 0.62 s, and at most 1.4. Nothing overtakes it before execution, so a control operation waits up to 0.6 s longer at 70 ms; that is derived, not measured.
 - The leader keeps twice as many verified requests, about 10 MB more, and a signer queues twice as many targets of each coordinator.
 
 ## What stands in the way
@@ -72,6 +74,7 @@ Beside the certificates, a replica spends 10 s on its snapshot and log, 9 s on t
 
 - **A slow relay is the tail.** Two sites finished after 45.2 s, and the third, where one relay's machine had 53% of its time withheld, after 54.0 s. By reading the code, its hosts ask their other relay only every 10 to 15 s, and an idle relay takes 256 copies at a time.
   A declining relay's one figure says both when to ask again and how long a wait is normal. With two figures, hosts could ask when it becomes idle.
+- Two liars in other sites that answer a status before it arrives can shorten the minimum round trip of a site with three members, and with it their windows. That costs throughput only, and is not tested.
 - An adoption queues its endpoints even if each has one registration and keeps its status. Skipping those needs a new state version.
 - A relay fetches a listing that its host has cancelled, or has also asked another relay for.
 - A relay may have 512 requests at each replica, so a lagging replica holds a fifth of them for seconds.

@@ -61,6 +61,22 @@ They now sleep nine times as long as each step took while a backlog would keep t
 **What remains.** In a profile of a whole overload, commits have under half of the processor. Handshakes have 12%, since nearly every host dials every replica, the sockets' reads and writes 17%, and the calls on the loop 13%.
 Each cancellation is a frame of its own. With 50 requests in the window, one still takes 0.7 s: every step waits for a processor behind that work.
 
+## The shortest round trip
+
+The window's time counted six measured round trips, and an overload lengthens those to their cap of 150 ms. So it allowed 1.4 s in place of 0.62, which is the time in the window that I had found above and not explained.
+[Larger windows for a burst](burst-windows.md) doubled that term, and an overload then collapsed. The window now counts the shortest recent round trip, which load does not change.
+
+`septet-fleet large --hosts 1000 --instances 130000 --resolvers 0 --relays 0 --round-trip 20ms --replica-cpus 26,27 overload`, side by side on different pairs of cores, at a load average of 80 to 140.
+Other work shared those cores, so these compare the variants with each other, and not with the figures above.
+
+| | Commits that reached a caller | Their number | Quiet host, longest wait |
+|---|---|---|---|
+| Six measured round trips (4487f70d) | 53%; 47% | 16,750; 19,181 | 20.6; 14.4 s |
+| Twelve (02a136bb) | 2% | 814 | 29.5 s |
+| 18 of the shortest | 77%; 64% | 26,057; 14,557 | 14.1; 11.7 s |
+
+With sites really 70 ms apart the window allows 1.76 s, and at 150 ms 3.2 s, so a distant overload loses more commits than this one. That was not measured.
+
 ## The rules as built
 
 A replica drops a queued request once every call for it is cancelled or its connection has closed. A connection can cancel only its own calls.
