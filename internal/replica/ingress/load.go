@@ -46,8 +46,8 @@ func (f *Frontend) countUnexecutedInTransit() int {
 
 // computeBacklogTime returns what a window allows for roundTripCount round trips. An overload lengthens the measured
 // ones, and must not enlarge the window that causes it.
-func (f *Frontend) computeBacklogTime(roundTripCount time.Duration) time.Duration {
-	return transitHeadroom * roundTripCount * min(f.GetMinRoundTrip(), maxCountedRoundTrip)
+func (f *Frontend) computeBacklogTime(roundTripCount int) time.Duration {
+	return time.Duration(transitHeadroom*roundTripCount) * min(f.GetMinRoundTrip(), maxCountedRoundTrip)
 }
 
 // getNetworkTime returns the part of a request's latency that is due to distance.
