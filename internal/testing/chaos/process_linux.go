@@ -8,9 +8,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
+
+// socketOwners has the process of each socket that a scan has seen. Connections that arrive together share one
+// scan, since a scan for each would starve a small machine whenever many peers reconnect.
+var socketOwners = struct {
+	sync.Mutex
+	processIDs map[string]int
+}{processIDs: map[string]int{}}
 
 // findDialler returns the key in processIDs of the process that holds the other end of an accepted
 // IPv4 loopback connection, or errUnknownDialler.
@@ -19,13 +27,25 @@ func findDialler(connection net.Conn, processIDs map[string]int) (string, error)
 	if err != nil {
 		return "", fmt.Errorf("query sock_diag: %w", err)
 	}
+	if inode == 0 { // The dialler has closed its socket.
+		return "", errUnknownDialler
+	}
 	socket := fmt.Sprintf("socket:[%d]", inode)
+	socketOwners.Lock()
+	defer socketOwners.Unlock()
+	for name, processID := range processIDs {
+		if socketOwners.processIDs[socket] == processID {
+			return name, nil
+		}
+	}
 	for name, processID := range processIDs {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", processID)) // The pattern is valid.
 		for _, path := range paths {
-			if target, _ := os.Readlink(path); target == socket {
-				return name, nil
-			}
+			target, _ := os.Readlink(path)
+			socketOwners.processIDs[target] = processID
+		}
+		if socketOwners.processIDs[socket] == processID {
+			return name, nil
 		}
 	}
 	return "", errUnknownDialler
