@@ -69,12 +69,15 @@ type Agent struct {
 	MirrorNames bool `toml:"mirror_names,omitempty"`
 	// WorkloadSocket is the path of the Unix socket that serves the SPIFFE Workload API.
 	WorkloadSocket string `toml:"workload_socket,omitempty"`
-	// APISocket is the path of the Unix socket on which local processes claim instances.
+	// APISocket is the path of the Unix socket on which local processes claim instances. It is off by default,
+	// since only the host's owner knows who may claim what. Set it for `septet run`; see journal/septet-run.md.
 	APISocket string `toml:"api_socket,omitempty"`
-	// ConsulListen serves a part of Consul's HTTP API to the holders of the token in ConsulTokenFile.
+	// ConsulListen serves a part of Consul's HTTP API to the holders of the token in ConsulTokenFile. It is off by default,
+	// since they can register endpoints. Set it for Nomad, Prometheus or Traefik; see journal/consul-api.md.
 	ConsulListen    string `toml:"consul_listen,omitempty"`
 	ConsulTokenFile string `toml:"consul_token_file,omitempty"`
-	// OIDCListen serves the discovery document and the keys of JWT-SVIDs, over plain HTTP.
+	// OIDCListen serves the discovery document and the keys of JWT-SVIDs, over plain HTTP. It is off by default, since
+	// only the hosts behind the issuer URL need it; see journal/jwt-svids.md.
 	OIDCListen string `toml:"oidc_listen,omitempty"`
 	// ACMEListen serves ACME, over plain HTTP on loopback unless ACMECertificate is set.
 	ACMEListen string `toml:"acme_listen,omitempty"`
@@ -103,7 +106,8 @@ type Service struct {
 	// Issuer and ExtraNames are those of client.IssueRequest.
 	Issuer     schema.IssuerKind `toml:"issuer,omitempty"`
 	ExtraNames []string          `toml:"extra_names,omitempty"`
-	// TrustRSA adds the RSA roots to the bundle and the CRLs of an instance of another issuer.
+	// TrustRSA adds the RSA roots to the bundle and the CRLs of an instance of another issuer. It is off by default, since their
+	// dealer could forge a peer. Set it for an instance whose peers have RSA certificates; see journal/rsa-issuer.md.
 	TrustRSA bool `toml:"trust_rsa,omitempty"`
 	// Files is nil if the instance's credentials are not written to disk.
 	Files *Files `toml:"files,omitempty"`

@@ -20,7 +20,8 @@ type Workload struct {
 	// User and Group are names or numeric IDs. Each that is not empty must be the caller's effective one.
 	User  string `toml:"user,omitempty"`
 	Group string `toml:"group,omitempty"`
-	// OmitCRL leaves the CRL out of the responses, which are otherwise refused if it does not fit.
+	// OmitCRL leaves the CRL out of the responses, which are otherwise refused if it does not fit. It is off by default, since
+	// the caller then accepts revoked peers. Set it for a caller that ignores the CRL; see journal/agent-refusals.md.
 	OmitCRL bool `toml:"omit_crl,omitempty"`
 }
 

@@ -1,6 +1,6 @@
 // Package batchhash computes the SHA-256 or SHA-512 digests of many independent messages. A build with
 // GOEXPERIMENT=simd hashes 16 or 8 of them at once on a processor with AVX-512, and otherwise four
-// SHA-256 messages with the SHA extensions. See journal/vector-code.md.
+// SHA-256 messages with the SHA extensions. Go has the experiment off by default, and releases turn it on. See journal/vector-code.md.
 //
 // Invariant: the digests are those of crypto/sha256 and crypto/sha512 in every build. The time depends on
 // the lengths of the messages and not on their content, of which no copy remains in memory.
