@@ -31,7 +31,7 @@ replica's cores and carried about 40 MB/s a machine. The machines had other tena
 | Their sync traffic, and p99 of a name change | 2.5 kB/s, 1 s | 5.6 kB/s, 2.1 s | missed |
 | Replica memory | 1 GB | 0.8 GB when healthy at 270/s, up to 1.5 GB otherwise | missed |
 | Agent memory | 50 MB | 45 MB; 114 MB after a mass revocation | missed for that |
-| [Restart after three years](../docs/performance.md#ageing) | 1.5 times a new cluster's | 1.8 times | missed |
+| [Restart after three years](#ageing) | 1.5 times a new cluster's | 1.8 times | missed |
 
 [Storage](log-store-layout.md#measurements-at-120-million-entries), [auditing](audit-replay-pipeline.md#measurements-of-an-audit) and [names](names-freshness.md#the-rules-as-built) have their own figures.
 
@@ -187,3 +187,21 @@ serving thread's time; an answer itself takes 124 ns.
 
 **40,000 hosts are bound by processor time and bandwidth together.** Their syncs need about all that five links carry, so replicas lengthen
 the interval between syncs, and let requests wait.
+
+## Ageing
+
+```sh
+GOMAXPROCS=4 go test ./internal/log/ledger -run xxx -bench AfterChurn -benchtime 21x -timeout 30m
+```
+
+This takes ten minutes. Both ledgers have 40,000 hosts and 160,000 instances. In the second, 5,000 hosts have joined each day, half were
+revoked and the others vanished, and each member has rotated its key weekly. Times are medians of 21 alternating runs on four cores
+of a machine with other load. Eight bytes remain of each ended host key, so that it is never enrolled again.
+
+| | New | Three years |
+|---|---|---|
+| Snapshot | 48 MB | 98 MB |
+| Live heap | 174 MB | 258 MB |
+| Opening the data, which verifies the epoch chain | 0.50 s | 0.91 s |
+| An empty replica verifies the chain and the state, without the transfer | 1.08 s | 1.81 s |
+| A command loads its chain | 0.8 ms | 7.5 ms |

@@ -59,6 +59,6 @@ been restarted again, so the goal of 12 s is not shown.
 
 ## Interfaces
 
-`tools/peers/run -parts interfaces -key-types p256` on a shared machine gave the table in [docs/performance.md](../docs/performance.md#interfaces).
+`tools/peers/run -parts interfaces -key-types p256` on a shared machine gave the table of interfaces that docs/performance.md had at 846c52b0.
 One of three runs of the Workload API at 1,000 instances took 50 s. I blamed the retry budget, which declined
 hedges had overdrawn in a storm. [Stalls remained](restart-with-agents.md#a-stall-of-one-host) after that was fixed.
