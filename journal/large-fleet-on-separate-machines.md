@@ -86,11 +86,7 @@ The runs found five faults that one machine had not shown: the catch-up of a rep
 
 ## Open
 
-- **The unfinished `revocation` of run m is not diagnosed.** One or two starved shards would explain the missing 4%, and some machines of hosts lost half their time. Requests that the product never completes are not excluded.
-  Repeat it, and let it reach the requests' timeout of 4 minutes. The timeline should name the shards that have not reported.
-- Repeat H1, H6 and H8 on machines without stolen time, alternating commits. No two commits above ran on the same machines under the same load, so no difference between rows is a measured gain.
-- In `region-loss` a slow member of the quorum lets withdrawals displace requests (l). The number of endpoints in a slot should follow the slots' delay.
-- A burst levels at about 21,000 a second with a third of the leader's cores idle, at 17 slots a second. Find the stage that bounds a slot's size.
+[Later runs](where-the-time-goes.md) repeated `revocation`, alternated commits, and added liars, a partition, H2 and S6's hour. No two commits above ran on the same machines under the same load, so no difference between rows is a measured gain.
+
 - A valid latency with 100,000 resolvers needs about twice the cores for hosts, or a warm-up phase and machines of equal speed. The first 20 s after the caches fill are the worst; page faults of the growing heaps are a guess.
-- `faulty-` pauses r1 and r2, so a repetition on one fleet usually misses the leader. Lying replicas and relays, H2 and H10 were not run on separate machines, nor S6's hour of churn.
-- A lost site is paused, not partitioned, so its kernels still acknowledge packets.
+- `faulty-` pauses r1 and r2, so a repetition on one fleet usually misses the leader. H10 was not run on separate machines.

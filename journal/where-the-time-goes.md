@@ -81,12 +81,31 @@ Each figure is one run, in milliseconds unless it has a unit.
 | H1 with the liars `p99-2` and a relay that delays replies | 025c69fe | p50 283, p99 797, stall 168. The next three leaders, all correct, were deposed too. Repeated under a correct leader: 247 and 361. |
 | The same, once requests in transit lengthen the leader's deadline | 19e2899c | p50 253, p99 562, stall 232, and no correct leader deposed. Repeated: 260 and 388. |
 | H6 with the site partitioned as well as paused | edfb5773 | p99 3,121; out of DNS after 34.0 s; 775 sockets. That commit does not pace the withdrawals yet. |
+| The same, with paced withdrawals | 5224ebd6 | p99 805; out of DNS after 31.6 s; 247 sockets. The leader was outside that site. |
+| H2: 40,000 hosts, 270 a second, sites 20 ms apart | 5224ebd6 | **Missed.** Healthy: p50 81, 70 and 66, p99 144, 110 and 94, with 42, 34 and 7% stolen from a replica. r1 and r2 paused: p99 196, and 112 under another leader. Some relays lost 60% throughout. |
 | H5: 250,000 hosts, 54 relays | 025c69fe | 146 to 176 sockets at peak churn, with a p99 of 587 and 422, and 406 in the first issuance, which took 86.8 s. |
 
 **The unfinished `revocation` was most likely the generator.** Its repetition showed the same signs: a few percent of the entries missing, and shards that did not report. The timeline now names them: both ran on one machine, with 18% stolen over the phase.
 A shard's loop takes half a core in this phase, so a machine that loses half of its time saturates it. With four shards a machine, each has half the work, and the phase was valid although one machine lost 55% in its worst second. No request failed in either run.
 
 **No cold restart marked a live host.** The generator starts its last host after 8 to 12 s, and a mark takes at least 33 s. The three marks of 99a005dc stay unexplained; a shard that was starved for that long would give them.
+
+## An hour of churn
+
+83329d92 ran 1,000,000 instances on 10,000 hosts, with 3 relays and replicas of 4 cores, at peak churn for 72 minutes. No request failed, and no answer was wrong. 100,000 hosts add about 0.5 GB, judging by the first row.
+
+    bin/septet-fleet large --layout layout --machine "$MACHINE" --dir DIRECTORY --round-trip 0 --timeline=30s --hosts 10000 --resolvers 150 --crl-hosts 9 \
+        --duration 3m $(yes churn | head -22) replica-restart disk-loss
+
+| Minutes | 0 | 15 | 30 | 45 | 57 | 63 | 66 | 72 |
+|---|---|---|---|---|---|---|---|---|
+| Largest replica, resident GB | 1.8 | 2.7 | 3.3 | 4.15 | 4.3 | 4.6 | 4.8 | 4.86 |
+
+**S6's 4 GB is missed.** All seven had 4.7 to 4.8 GB after 66 minutes. The arena's regions were 3.7 GB of a heap of 4.1, against 3.2 in [the benchmark](churn-state.md). Tombstones begin to expire after an hour, and the growth then slowed.
+It had also paused at 24 and 45 minutes, so these last six minutes do not prove that it is level.
+
+A killed replica served again after 6.2 s. An empty one installed a snapshot of 1.7 GB after 52 s, and had its new signing key and certificate after 59 s. It was not ready within the tool's 120 s, because it still fetched 3.5 GB of old log at the tunnel's 35 MB/s.
+Until it had the entry of the CRL, it tried to sign that list at each commit, and logged 3,416 warnings.
 
 ## Where it breaks
 
