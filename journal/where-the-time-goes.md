@@ -69,6 +69,62 @@ Of the leader's 153 µs in the burst, the event loop takes 29, request signature
 | Peak churn | no machine: the shards' p99 is 248 to 390 ms | One interval of 2 s has a p99 of 398, and the others 263 to 306. A trace of single requests puts the slowest 1% 26 ms behind the median in the proposal, and 34 in the signature. |
 | With two liars | every request of 4 s | The fault: a stall of 576 ms and two view changes. The other intervals have a p99 of at most 338. |
 
+## The second table
+
+83329d92 and f5fef455 alternated on the same machines, the base first, and the base had today's generator. The first issuance's second line, H8 and the liars ran on the second set of machines, whose replicas lost up to 46% of their time.
+With liars f5fef455 ran first. Latencies are in ms.
+
+| | 83329d92 | f5fef455 | Target |
+|---|---|---|---|
+| First issuance, s | 60.7, 59.9, 61.2 | 56.8, 56.7, 53.4 | |
+| On the second set | 57.5, 54.1, 68.0 | 48.4, 51.5, 53.7 | |
+| H8, s | 66.8, 87.0, 92.3 | 58.0, 63.7, 52.6 | 45: **missed** |
+| Its sockets on a replica | 131, 695, 1,620 | 283, 313, 266 | 500: met |
+| H9, simulated outage, s | 61.1, 61.2, 62.6 | 58.0, 57.1, 57.7 | 60: **met** |
+| Its sockets on a replica | 956, 745, 882 | 925, 6,110, 1,068 | 500: **missed** |
+| H1 healthy: p50; p99 | 225, 243, 223; 325, 430, 319 | 230, 223, 224; 329, 304, 308 | 250: **missed** |
+| H1 with r1, r2 and a relay paused: p99 | 872, 990, 898 | 826, 608, 872 | 400: **missed** |
+| Its p99.9; longest stall | 1,028, 1,208, 1,061; 345 | 885, 776, 1,057; 199 | stalls under 1 s: met |
+| H1 with two liars and a lying relay: p99; p99.9 | 508, 413; 663, 518 | 501, 617; 679, 751 | 400: **missed** |
+| H6: p99 | 1,393, 1,132, 1,070 | 1,107, 1,028, 1,233 | 1,000: **missed** |
+| Out of DNS, s | 32.7, 31.8, 31.4 | 32.2, 30.5, 32.1 | 30: **missed** |
+| A name change meanwhile, p99 | 2,617, 2,197, 2,248 | 2,382, 2,483, 2,466 | 1,500: **missed** |
+
+**The gains are those of the first issuance, H8 and H9.** H1 and H6 differ by less than their spread. No lookup was refused, no answer was wrong and no live host was marked in any of these runs.
+I did not record which replica led at each fault. The base's second run with liars has no stall, so its leader was probably a correct one. On the first set, the same liars gave 856 at edfb5773 and 1,028 at 5224ebd6, with stalls of 576 and 713.
+
+One more burst of the base, on the first set and with 49% stolen from a replica, collapsed: after 70 s the waiting hosts dialled the replicas, 16,017 sockets were open, 212,055 requests timed out, and hosts were marked.
+The machines of hosts spent 30% of their time in the kernel, so [their shared ports](#where-it-breaks) probably added to it.
+
+These are f5fef455's second run of the first issuance, H9 and H1, and its last and best of H8:
+
+| | First issuance | All at once, two paused (H8) | Cold restart (H9) | Peak churn (H1) |
+|---|---|---|---|---|
+| **Time** | 56.7 s | 52.6 s | 57.1 s | p50 223 ms, p99 304 |
+| The limit; the busiest replica's processor time on 4 cores | 9 s; 41 s | 9 s; 38 s | 9 s and the start; 40 s | 175 ms |
+| Hosts: 50%, 90% and the last have finished, s | 23.1, 44.3, 56.7 | 37.8, 47.2, 52.6 | 37.1, 49.6, 57.1 | |
+| Their machines, s | 46.7, 54.5, 56.7 | 48.5, 52.5, 52.6 | 53.3, 56.2, 57.1 | |
+| The long tail | 12.4 s | 5.4 s | 7.5 s | p99.9 375 ms |
+| A request's p50 and p99, s | 23.1, 52.6 | 25.0, 50.7 | 35.7, 54.2 | |
+| **Replicas that run,** %: computing; sending; disk; stolen; waiting | 50; 14; 1; 6; 28 | 48; 15; 1; 8; 29 | 50; 19; 1; 8; 21 | 34; 18; 3; 8; 38 |
+| **Relays** | 22; 21; 0; 12; 45 | 9; 17; 0; 6; 68 | 22; 26; 0; 14; 39 | 12; 18; 0; 13; 57 |
+| **Machines of hosts** | 24; 15; 0; 10; 51 | 19; 14; 0; 14; 52 | 29; 25; 0; 12; 34 | 18; 10; 0; 8; 64 |
+| **A request waits,** mean in ms: in a relay's queue; in a replica's | 0; 50 | 19,800; 190 | 7,700; 270 | 0; 3 |
+| For a proposal; the decision; execution | 160; 110; 60 | 320; 290; 120 | 230; 170; 170 | 41; 85; 9 |
+| For the signature; the head | 210; 30 | 580; 20 | 390; 70 | 26; 33 |
+| Share of the time in which a window is full | 74% | 83% | 69% | 0 |
+| The event loop is busy; execution | 42%; 38% | 56%; 44% | 52%; 61% | 50%; 16% |
+| The last | the second site, 10 s after the third | the third site, by 2.4 s | the second site, by 2.7 s | |
+
+The wider windows moved the wait from the replicas' queues into the pipeline, mostly the signature. The tails grew, because the sites now finish further apart.
+
+## What stands in the way
+
+- **H8:** the busiest replica needs 150 to 160 s of processor time, so 38 to 40 s on four cores that never wait. With two paused every replica is needed, and the leader's loop was 79% busy in the best run. 45 s needs less work for each certificate, and not only wider windows.
+- **The tail of a burst:** a site's backlog stays with its own relays and entry replicas. In two runs, two sites finished 9 and 12 s before the third, whose machines were slower.
+- **H9:** the first certificate comes after 9 s, and the full rate after 22 s, while the hosts' machines handshake. Real hosts do not share processors, so part of that is the generator.
+- **H1:** the median is already 48 ms above the limit, and the p99 of undisturbed intervals is 265 to 300. With a faulty leader, the 2 s after the fault are a tenth of a phase of 20 s, and so decide its p99.
+
 ## The other questions
 
 Each figure is one run, in milliseconds unless it has a unit.
@@ -88,11 +144,11 @@ Each figure is one run, in milliseconds unless it has a unit.
 **The unfinished `revocation` was most likely the generator.** Its repetition showed the same signs: a few percent of the entries missing, and shards that did not report. The timeline now names them: both ran on one machine, with 18% stolen over the phase.
 A shard's loop takes half a core in this phase, so a machine that loses half of its time saturates it. With four shards a machine, each has half the work, and the phase was valid although one machine lost 55% in its worst second. No request failed in either run.
 
-**No cold restart marked a live host.** The generator starts its last host after 8 to 12 s, and a mark takes at least 33 s. The three marks of 99a005dc stay unexplained; a shard that was starved for that long would give them.
+**None of ten cold restarts marked a live host.** The generator starts its last host after 8 to 13 s, and a mark takes at least 33 s. The three marks of 99a005dc stay unexplained; a shard that was starved for that long would give them.
 
 ## An hour of churn
 
-83329d92 ran 1,000,000 instances on 10,000 hosts, with 3 relays and replicas of 4 cores, at peak churn for 72 minutes. No request failed, and no answer was wrong. 100,000 hosts add about 0.5 GB, judging by the first row.
+83329d92 ran 1,000,000 instances on 10,000 hosts, with 3 relays and replicas of 4 cores, at peak churn for 72 minutes. No request failed, and no answer was wrong. After the first issuance, a replica of 100,000 hosts is 0.5 GB larger.
 
     bin/septet-fleet large --layout layout --machine "$MACHINE" --dir DIRECTORY --round-trip 0 --timeline=30s --hosts 10000 --resolvers 150 --crl-hosts 9 \
         --duration 3m $(yes churn | head -22) replica-restart disk-loss
@@ -103,6 +159,7 @@ A shard's loop takes half a core in this phase, so a machine that loses half of 
 
 **S6's 4 GB is missed.** All seven had 4.7 to 4.8 GB after 66 minutes. The arena's regions were 3.7 GB of a heap of 4.1, against 3.2 in [the benchmark](churn-state.md). Tombstones begin to expire after an hour, and the growth then slowed.
 It had also paused at 24 and 45 minutes, so these last six minutes do not prove that it is level.
+The excess was [an old state that each replica retained](bugs/recovery/control-comparison-retains-old-state.md). The hour was not repeated after that fix.
 
 A killed replica served again after 6.2 s. An empty one installed a snapshot of 1.7 GB after 52 s, and had its new signing key and certificate after 59 s. It was not ready within the tool's 120 s, because it still fetched 3.5 GB of old log at the tunnel's 35 MB/s.
 Until it had the entry of the CRL, it tried to sign that list at each commit, and logged 3,416 warnings.
@@ -131,3 +188,13 @@ Real hosts have their own ports, so this does not show that they would collapse.
   the p50 of `churn` rose from 249 to between 265 and 329. I discarded those runs' latencies. Letting an idle core poll for 300 µs (`guest_halt_poll_ns` of the `haltpoll` governor) gave 217, and all tables use it.
   Every machine then shows 5 to 10% stolen, and single ones still lose half of their time for seconds. Polling counts as waiting above, and keeps the host's cores busy.
 - **A simulated outage after a faulty phase never began.** Five replicas were killed while the other two still caught up. The machines now wait for each other.
+
+## Open
+
+- A cold restart opens 900 to 6,100 sockets on a replica, between seconds 10 and 14. Heartbeats that fall back to TCP while the relays handshake are my guess; count the dials by their cause.
+- Repeat the hour of churn, for two hours, now that the old state is released.
+- Repeat the burst of 250,000 hosts with at most 5,000 on a machine.
+- Let a faulty phase choose the current leader, and report it. The set-up's storm deposes r1 in some runs.
+- The tool's "serving after" waits for the whole old log, and S6 only for the first vote. Report both.
+- A replica that lacks the CRL's entry should wait between its attempts to sign the list.
+- H2, the liars and the partition have too few runs, on machines with too much stolen time, to rank commits.
