@@ -12,7 +12,7 @@ One machine is saturated by the full size, so its shares of time say nothing abo
 6. What do today's changes gain, alternating with 83329d92 on the same machines?
 
 The fleet takes the 145 cores of the earlier runs. Question 4 needs the full state and rate but few hosts, so it gets a second fleet of 43 cores with 10,000 hosts.
-A third fleet like the first ran beside it from the middle on, so that each comparison fitted the time.
+A third fleet like the first ran beside it from the middle on, so that each comparison fitted the time. All three took 485 core-hours.
 
 ## Set-up
 
@@ -63,7 +63,7 @@ Of the leader's 153 µs in the burst, the event loop takes 29, request signature
 
 | Phase | The last | Cause |
 |---|---|---|
-| First issuance | the second site, by 4 to 7 s | A site with two entry replicas has a smaller share of the windows than the one with three. A machine with 53% stolen was last in a run without polling. |
+| First issuance | the second site, by 4 to 7 s | Probably a site with two entry replicas has a smaller share of the windows than the one with three. A machine with 53% stolen was last in a run without polling. |
 | All at once | the third site, by 2 s | Waiting for others: relays serve hosts round robin, so half of the hosts finish in the last 10 s. The first 6 s run at 60% of the rate. |
 | Cold restart | no site or machine | The loss is at the start: the first certificate comes after 9.3 s, and the full rate after 22 s. The hosts' machines are busy with 419,000 handshakes, and start the last host after 9.4 s. |
 | Peak churn | no machine: the shards' p99 is 248 to 390 ms | One interval of 2 s has a p99 of 398, and the others 263 to 306. A trace of single requests puts the slowest 1% 26 ms behind the median in the proposal, and 34 in the signature. |
@@ -96,6 +96,8 @@ I did not record which replica led at each fault. The base's second run with lia
 One more burst of the base, on the first set and with 49% stolen from a replica, collapsed: after 70 s the waiting hosts dialled the replicas, 16,017 sockets were open, 212,055 requests timed out, and hosts were marked.
 The machines of hosts spent 30% of their time in the kernel, so [their shared ports](#where-it-breaks) probably added to it.
 
+**One run of the later 53fc06a8** on the first set, with at most 8% stolen from a replica, took 53.9 s for the first issuance, **46.5 s for H8** and 54.7 s for H9, with 6,120 sockets. aad33e89 had taken 60.9 s for H8 on those machines.
+
 These are f5fef455's second run of the first issuance, H9 and H1, and its last and best of H8:
 
 | | First issuance | All at once, two paused (H8) | Cold restart (H9) | Peak churn (H1) |
@@ -120,8 +122,8 @@ The wider windows moved the wait from the replicas' queues into the pipeline, mo
 
 ## What stands in the way
 
-- **H8:** the busiest replica needs 150 to 160 s of processor time, so 38 to 40 s on four cores that never wait. With two paused every replica is needed, and the leader's loop was 79% busy in the best run. 45 s needs less work for each certificate, and not only wider windows.
-- **The tail of a burst:** a site's backlog stays with its own relays and entry replicas. In two runs, two sites finished 9 and 12 s before the third, whose machines were slower.
+- **H8:** the busiest replica needs 139 to 161 s of processor time, so 35 to 40 s on four cores that never wait. With two paused every replica is needed, and the leader's loop was 79% busy in the run above. Twice the limit needs less than half of that work for each certificate.
+- **The tail of a burst:** a site's backlog stays with its own relays and entry replicas. In two runs, two sites finished 9 and 12 s before the third. Stolen time on its machines is the likely cause.
 - **H9:** the first certificate comes after 9 s, and the full rate after 22 s, while the hosts' machines handshake. Real hosts do not share processors, so part of that is the generator.
 - **H1:** the median is already 48 ms above the limit, and the p99 of undisturbed intervals is 265 to 300. With a faulty leader, the 2 s after the fault are a tenth of a phase of 20 s, and so decide its p99.
 
@@ -144,7 +146,7 @@ Each figure is one run, in milliseconds unless it has a unit.
 **The unfinished `revocation` was most likely the generator.** Its repetition showed the same signs: a few percent of the entries missing, and shards that did not report. The timeline now names them: both ran on one machine, with 18% stolen over the phase.
 A shard's loop takes half a core in this phase, so a machine that loses half of its time saturates it. With four shards a machine, each has half the work, and the phase was valid although one machine lost 55% in its worst second. No request failed in either run.
 
-**None of ten cold restarts marked a live host.** The generator starts its last host after 8 to 13 s, and a mark takes at least 33 s. The three marks of 99a005dc stay unexplained; a shard that was starved for that long would give them.
+**None of eleven cold restarts marked a live host.** The generator starts its last host after 8 to 13 s, and a mark takes at least 33 s. The three marks of 99a005dc stay unexplained; a shard that was starved for that long would give them.
 
 ## An hour of churn
 
@@ -191,7 +193,8 @@ Real hosts have their own ports, so this does not show that they would collapse.
 
 ## Open
 
-- A cold restart opens 900 to 6,100 sockets on a replica, between seconds 10 and 14. Heartbeats that fall back to TCP while the relays handshake are my guess; count the dials by their cause.
+- A cold restart opens 900 to 6,100 sockets on a replica, between seconds 10 and 14. The base never exceeded 956 in three runs, and two of today's four runs had about 6,100, which is near the hosts of one relay or one machine.
+  Heartbeats that fall back to TCP while the relays handshake are my guess; count the dials by their cause.
 - Repeat the hour of churn, for two hours, now that the old state is released.
 - Repeat the burst of 250,000 hosts with at most 5,000 on a machine.
 - Let a faulty phase choose the current leader, and report it. The set-up's storm deposes r1 in some runs.
