@@ -46,6 +46,9 @@ page, often as a clause of an existing sentence.
 Tables that repeated `--help`, `/metrics`, `go doc` or `.golangci.yml` were cut to the rows that a user starts with. formats.md
 kept everything that is signed or logged. The test blocks are unchanged, but for the `&&`.
 
+That left 42,700 words. Most of the difference moved to the journal, `tools/fleet/README.md` and
+`internal/testing/history/README.md`, so the repository is not that much shorter.
+
 ## Open
 
 - No test compares the moved rules with the code. The code's comments are the reference.
