@@ -41,3 +41,15 @@ instances showed the real cost: each identity keeps a goroutine with an 8 KB sta
 live heap, which the collector doubles. One scheduler for all identities would remove the stacks. It
 was not built at first: an agent with 100 instances peaked at 37 MB, and a dense host has 160. For what was
 done later, see [agent-memory.md](agent-memory.md).
+
+## At 02a136bb
+
+`tools/peers/run -duration 8s -dns-duration 2s -step-ca-instances 48000`, part by part on one 32-core AMD EPYC VM. Figures are medians and ranges of three runs.
+
+| Comparison | Septet | Peers |
+|---|---|---|
+| Certificates a second | 36,100 (26,700 to 38,100) | step-ca `/renew` 5,800 (5,300 to 9,000); `/sign` 3,410 (2,780 to 3,560) |
+| p99 at 270 a second, ms | 16.7 (13.5 to 33.8) | CometBFT 40.7 (37.6 to 41.5) |
+| DNS queries a second on one core, 256 sockets | 139,700 (139,000 to 141,500) | NSD 132,500 (132,100 to 136,500); CoreDNS 43,300 (42,100 to 46,700) |
+
+Other tenants disturbed the first row. Its medians give 6.2 times step-ca's renewals, and its best runs 4.2 times. The goal of 7 is missed either way. Septet's and NSD's DNS rates are both 40% below the earlier machine's.

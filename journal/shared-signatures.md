@@ -23,6 +23,7 @@ but it can sign anything anyway. Numbering the nodes as in a binary heap needs n
 
 Requests that merely overlap in time share nothing, since a signature takes only microseconds. So a client signs at once while it has fewer than eight
 unanswered requests. Further ones wait until that backlog falls below eight, or for 5 ms per request in it, up to 250 ms.
+Since 7bb763a7 that is [1 s](where-a-storms-time-goes.md#each-change), and the wait also ends once 32 or more wait and no more than that many are unanswered.
 My first version waited a fixed 50 ms. On a starved generator its trees were small, and signature checks still took 9%.
 
 The client sorts what has waited by name, because replicas drain it in that order. Account limits still split

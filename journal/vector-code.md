@@ -25,6 +25,8 @@ Half of the gain is the table lookup, which becomes a permutation of registers. 
 A timing test of 60,000 calls, zero against random scalars, gave Welch's |t| < 1.3 in three runs, and 485 for the variable-time product as a control.
 A lane's field product is only about 1.3 times as fast as CIRCL's. So the checks of openings and of request signatures, which have no secret lookups, stay scalar.
 
+Since 4600bfe3 the window has 7 bits, and [eight nonces share each lookup](where-a-storms-time-goes.md#each-change).
+
 ## Hashes
 
 In ns for each message of 67 bytes, which is a trie's inner node, and of 500, which is a certificate.
