@@ -49,7 +49,15 @@ kept everything that is signed or logged. The test blocks are unchanged, but for
 That left 42,700 words. Most of the difference moved to the journal, `tools/fleet/README.md` and
 `internal/testing/history/README.md`, so the repository is not that much shorter.
 
+## The shortened pages
+
+At 8027f5a7 a model followed deployment.md in network and mount namespaces, without systemd, and every block worked. Of
+kubernetes.md it ran the image build, `kubectl kustomize` and the `septet` commands, and only read the rest against the manifests.
+`cert issue billing` was refused, since deployment.md grants only `billing-*`. The call from a pod lacked `name register`, which the
+test supplies. `log get` lacked `--log`, and `group set --issuer` needs the whole grant again. The pages now state these, and that
+each new shell needs `SEPTET_CONFIG`. No fault of the product showed.
+
 ## Open
 
 - No test compares the moved rules with the code. The code's comments are the reference.
-- Nobody has followed the shortened pages as a new user.
+- Of the shortened pages, only those two have been followed as a new user.
