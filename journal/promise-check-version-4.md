@@ -20,17 +20,18 @@ It excused an expired JWT during an outage, and no longer does. `TestCheckFindsE
 
 ## Records
 
-`tools/check-promises SEED` takes 8 minutes. Each run had 32 cores that other work loaded 3 to 9 times over.
+`tools/check-promises SEED` takes 8 minutes. Each run had 32 cores that other work loaded 2 to 9 times over.
 
 | Commit | Seed | Faults | Writes | Go lookups | DNS and Consul answers | Credentials | JWTs | Result |
 |---|---|---|---|---|---|---|---|---|
 | ab0bd740 | 22 | 138 | 29,572 | 186,504 | 124,204 | 23,421 | 3,964 | passes |
 | ab0bd740 | 23 | 145 | 28,329 | 189,092 | 124,151 | 23,215 | 3,768 | **fails** twice |
 | 6a1113fa | 24 | 162 | 28,241 | 177,622 | 119,894 | 22,206 | 3,698 | passes |
+| 416ea4dc, the release's code | 25 | 145 | 28,098 | 174,512 | 118,322 | 22,011 | 3,741 | passes |
 
 Seed 23 showed finding 6. Also, two certificates of 15 s were renewed 0.3 s after their end: shortly after an outage, commits took 3 to 6 s and the view
 changed four times, at a load average of 260. Nothing separated the machine from the system as the cause. The other findings are from earlier records.
-No answer was staler than 4.894 s with its TTL.
+No answer was staler than 4.896 s with its TTL.
 
 ## Verdicts
 
