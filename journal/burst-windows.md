@@ -42,6 +42,7 @@ Listings and the checks of keys waited in the relay's queue too. In a cold resta
 | Also the signing sessions and the relay's queue | 43 machines, against aad33e89 on 43 others; burst, and cold restart | 60.9 s; 61.3 s | 52.5 s; 63.8 s |
 | A lagging replica forwards less | simulator, r3 half as slow again | 9,700 a second | 10,200 |
 | The same | the same 43 machines; the sites' last hosts | 50.1, 52.2, 52.5 s | 45.2, 45.2, 54.0 s |
+| All, with the shortest round trip (53fc06a8) and other work's cheaper certificates | 43 quieter machines; burst, and cold restart | | 46.5 s; 54.7 s |
 
 The full-size figures are single runs on machines of which the hypervisor withheld 1 to 53%, so they show which limit binds and do not measure a small gain.
 

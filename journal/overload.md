@@ -75,6 +75,14 @@ Other work shared those cores, so these compare the variants with each other, an
 | Twelve (02a136bb) | 2% | 814 | 29.5 s |
 | 18 of the shortest | 77%; 64% | 26,057; 14,557 | 14.1; 11.7 s |
 
+On an otherwise idle machine I ran three fleets of `tools/fleet/measure-hosts h10` at once, each on ten cores of its own, first with one commit and then with the other. Both goals are still missed.
+The second commit also has other work's cheaper certificates, and was offered half as much again, so the difference is not this change's alone.
+
+| | Commits that reached a caller | Quiet host, longest wait |
+|---|---|---|
+| 4487f70d | 69, 70, 74% | 13.4, 12.9, 11.2 s |
+| 53fc06a8 | 85, 85, 85% | 7.1, 7.5, 9.5 s |
+
 With sites really 70 ms apart the window allows 1.76 s, and at 150 ms 3.2 s, so a distant overload loses more commits than this one. That was not measured.
 
 ## The rules as built
