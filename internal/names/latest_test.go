@@ -16,6 +16,8 @@ func TestResolveLatestSeesEveryEarlierCommitWithoutWaitingForTheRefresh(t *testi
 		posted := make(chan func(), 10)
 		blocking, query := names.NewBlocking(f.resolver, func(callback func()) { posted <- callback }), names.Query{Service: "late", All: true}
 		f.requireCurrent("web")
+		// The caller reads the virtual clock, which is not safe for concurrent use, so it must block before each event.
+		waitForCaller := func() bool { synctest.Wait(); return false }
 		for count := 1; count < 40; count++ {
 			f.clock.RunFor(time.Duration(count*count) * 7 * time.Millisecond)
 			f.Commit(namestest.MakeEndpoints("late", count)...)
@@ -27,7 +29,7 @@ func TestResolveLatestSeesEveryEarlierCommitWithoutWaitingForTheRefresh(t *testi
 			for synctest.Wait(); len(answers) == 0; synctest.Wait() {
 				if len(posted) > 0 {
 					(<-posted)()
-				} else if f.clock.RunFor(time.Millisecond); f.clock.Now() > startedAt+names.RefreshInterval/2 {
+				} else if f.clock.RunUntil(time.Millisecond, waitForCaller); f.clock.Now() > startedAt+names.RefreshInterval/2 {
 					t.Fatalf("lookup %d has no answer after %v", count, f.clock.Now()-startedAt)
 				}
 			}
