@@ -204,6 +204,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Checking recoveries, hostile hosts and relays from outside](chaos-recovery-and-hostile-hosts.md)
 - [Checking the promises and the upgrade under state version 2](promise-check-version-2.md)
 - [Checking the promises under state version 4, with real agents](promise-check-version-4.md)
+- [The checks before the release of state version 4](release-checks-version-4.md)
 - [Contradictions between the documents of 17dd522](document-contradictions.md)
 - [The simulator's tests of the admin recovery](recovery-tests.md)
 - [RSA roots in the history checker](rsa-history-checker.md)

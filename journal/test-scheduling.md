@@ -91,3 +91,5 @@ Together, the whole command passed in 5.5 minutes on 32 cores that other builds 
 Pinned to 2 cores and without root, it failed four tests. One needs root for a socket filter and is now skipped without it, and one took a message of Chromium's
 own pages for the status page's. The other two were my mistake: with two slots each, two chaos runs shared the 2 cores, and one missed the checker's availability
 limit while the other never became healthy. A chaos run now takes the slots of four cores, which is all of them on a small machine.
+
+That still failed on 2 cores, because of [the chaos proxy](release-checks-version-4.md#what-they-found).
