@@ -78,7 +78,7 @@ func (a *Admins) CountSigners(signers []PublicKey) int {
 }
 
 // LatestStateVersion is the newest version of the state machine's rules, and the default of a new genesis.
-const LatestStateVersion = 4
+const LatestStateVersion = 5
 
 // Parameters are the cluster-wide settings. Admins change them through the log.
 type Parameters struct {

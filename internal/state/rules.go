@@ -109,6 +109,18 @@ type Rules struct {
 	HasEmptyGrants bool `since:"4"`
 	// The released certificates of a host share pages, by the age at which they expire.
 	SharesReleasedPages bool `since:"4"`
+
+	// State version 5: revocation and lifetimes.
+
+	// State version 5: grants and roots.
+
+	// State version 5: batches and outcomes.
+
+	// State version 5: limits of the encoding.
+
+	// State version 5: endpoints and claims.
+
+	// State version 5: services and their hosts.
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

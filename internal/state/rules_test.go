@@ -17,7 +17,7 @@ func listRuleNames(rules *Rules) (names []string) {
 
 func TestReleasedVersionsKeepTheirRuleCounts(t *testing.T) {
 	t.Parallel()
-	for version, expected := range []int{0, 0, 20, 36} {
+	for version, expected := range []int{0, 0, 20, 36, 48} {
 		requireEqual(t, fmt.Sprint("rule count of version ", version), len(listRuleNames(GetRules(uint16(version)))), expected)
 	}
 }
