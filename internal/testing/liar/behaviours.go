@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/schema"
 )
 
 // A behaviour is a set of hooks, any of which may be nil. Each reports whether it has lied.
@@ -16,6 +17,8 @@ type behaviour struct {
 	onSend, onReceive packetHook
 	onCall, onReply   frameHook
 	onTick            func(*Liar) bool
+	// onPeerTick is called in each tick for each peer that the rule affects.
+	onPeerTick func(*Liar, schema.MemberID) bool
 }
 
 type (

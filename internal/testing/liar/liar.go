@@ -125,6 +125,9 @@ func (l *Liar) tick() {
 	if l.directory.Self != 0 && len(l.plan.Behaviours) > 0 {
 		l.memory.observeHead(l)
 		l.applyPlan(func(b *behaviour) bool { return b.onTick != nil && b.onTick(l) })
+		for _, peer := range l.directory.Peers {
+			l.applyPlanToPeer(peer.ID, func(b *behaviour) bool { return b.onPeerTick != nil && b.onPeerTick(l, peer.ID) })
+		}
 	}
 }
 

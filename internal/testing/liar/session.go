@@ -29,7 +29,8 @@ type Session struct {
 	// firstSync is the first answer that carried a head.
 	firstSync *names.SyncReply
 	// syncDelay is that of the last delayed answer.
-	syncDelay time.Duration
+	syncDelay            time.Duration
+	hasSentPaddedReceipt bool
 }
 
 // A frame is a call, which behaviours may drop, or a reply, which they may also modify.
