@@ -27,7 +27,7 @@ func TestGenesisValidation(t *testing.T) {
 		"threshold is 2 of 1":  func(g *Genesis) { g.Admins.Threshold = 2 },
 		"listed twice":         func(g *Genesis) { g.Admins.Keys = append(g.Admins.Keys, g.Admins.Keys[0]) },
 		"state version 0":      func(g *Genesis) { g.Parameters.StateVersion = 0 },
-		"state version 5":      func(g *Genesis) { g.Parameters.StateVersion = 5 },
+		"state version 6":      func(g *Genesis) { g.Parameters.StateVersion = 6 },
 		"certificate lifetime": func(g *Genesis) { g.Parameters.CertificateLifetime = time.Second },
 		"maximum clock skew":   func(g *Genesis) { g.Parameters.MaxClockSkew = 2 * time.Hour },
 		"retention":            func(g *Genesis) { g.Parameters.Retention = time.Hour },

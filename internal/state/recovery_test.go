@@ -56,12 +56,13 @@ func (h *harness) executeRecoveryBatch(plan *schema.RecoveryPlan) {
 // applyRecovery pads the log, and checks the last seal against the link of plan.
 func (h *harness) applyRecovery(plan *schema.RecoveryPlan) {
 	h.Helper()
+	previousVersion := max(h.getView().Seal().StateVersion, plan.Control.Parameters.StateVersion)
 	for h.getView().LogSize() < plan.GetStartSize() {
 		h.executeRecoveryBatch(plan)
 	}
 	view, seal := h.getView(), h.getView().Seal()
 	requireEqual(h, "size, slot, epoch, generation and version", fmt.Sprint(view.LogSize(), seal.Slot, seal.Epoch, seal.Generation, seal.StateVersion),
-		fmt.Sprint(plan.GetStartSize(), plan.GetStartSize(), plan.Epoch, plan.Generation, MaxStateVersion))
+		fmt.Sprint(plan.GetStartSize(), plan.GetStartSize(), plan.Epoch, plan.Generation, max(previousVersion, recoveryStateVersion)))
 	requireEqual(h, "membership digest", seal.MembershipDigest, plan.BuildMembership().Digest(h.hash))
 }
 
@@ -107,7 +108,7 @@ func TestLosslessRecoveryChangesOnlyTheEpochAndTheVersion(t *testing.T) {
 		h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:1")), h.signReplacement("r4", "r5"))
 		pending, ceremony, expected := h.sign("h1", makeIssue("b", "10.0.0.2:1")), h.getView().Ceremony(), h.getView().BuildControl()
 		h.recoverFrom(h)
-		expected.Parameters.StateVersion = MaxStateVersion
+		expected.Parameters.StateVersion = max(expected.Parameters.StateVersion, recoveryStateVersion)
 		requireEqual(t, "control record is unchanged", h.getView().BuildControl().Equal(expected), true)
 		requireEqual(t, "pending ceremony", h.getView().Ceremony(), ceremony)
 		h.accept(pending)
