@@ -162,7 +162,7 @@ func (s *service) acceptClient(conn *transport.Conn) transport.Handlers {
 			var frame protocol.Frame
 			if err := wire.Unmarshal(payload, &frame); err != nil {
 				refused := &protocol.Refused{Refusal: *protocol.RefuseUndecodable(err)}
-				_ = conn.Send(wire.Marshal(&protocol.Frame{CallID: frame.CallID, Message: refused})) // A failure closes conn.
+				_ = conn.Send(protocol.EncodeReply(protocol.Frame{CallID: frame.CallID, Message: refused})) // A failure closes conn.
 				return
 			}
 			length := len(payload)

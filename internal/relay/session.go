@@ -9,7 +9,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -56,7 +55,7 @@ func (c *Core) NewSession(conn Conn) *Session {
 
 func (s *Session) sendFrame(frame protocol.Frame, priority fairshare.Priority) {
 	if s.scope.Err() == nil { // A failed send closes the connection, which the host notices.
-		_ = s.conn.SendWithPriority(wire.Marshal(&frame), priority)
+		_ = s.conn.SendWithPriority(protocol.EncodeReply(frame), priority)
 	}
 }
 

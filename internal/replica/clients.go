@@ -132,7 +132,7 @@ func (c *clientConnection) sendFrame(frame protocol.Frame) {
 	case *protocol.Committed, *protocol.RunReply:
 		priority = fairshare.PriorityRequest
 	}
-	_ = c.conn.SendWithPriority(encodeReply(frame), priority) // a failure closes the connection, which the client notices
+	_ = c.conn.SendWithPriority(protocol.EncodeReply(frame), priority) // a failure closes the connection, which the client notices
 }
 
 func (c *clientConnection) closeSession() {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/frost"
 	"github.com/lomafreight/septet/schema"
 )
@@ -25,6 +26,8 @@ func (h *harness) checkConsumers(before *View) {
 	}
 	if view.GetControlVersion() != before.GetControlVersion() && view.Seal().StateVersion <= MaxStateVersion {
 		_, err := CheckControl(h.genesis, view.BuildControl())
+		h.requireNoError(err)
+		_, err = wire.Encode(view.BuildControl())
 		h.requireNoError(err)
 	}
 	if !view.EndsEpoch() {

@@ -42,12 +42,30 @@ func (k *keyState) Wire(c *wire.Codec) {
 	k.Roots.Wire(c)
 }
 
+// encode returns at most schema.MaxKeyStateLength bytes. To fit, it evicts the oldest retired roots from k, as a full bundle does.
+func (k *keyState) encode() []byte {
+	encoded := wire.Marshal(k)
+	for len(encoded) > schema.MaxKeyStateLength && k.Roots.evictRetiredRoot() {
+		encoded = wire.Marshal(k)
+	}
+	return encoded
+}
+
 // BuildControl returns the control record. Ordinary requests, CRLs and the steps of a ceremony do not change it.
 func (v *View) BuildControl() *schema.ControlRecord {
 	return &schema.ControlRecord{
 		Members: v.cluster.Membership.Members, Authority: v.cluster.Membership.Authority, Admins: v.cluster.Admins,
-		Parameters: v.cluster.Parameters, LastMemberID: v.cluster.LastMemberID, KeyState: wire.Marshal(v.buildKeyState()),
+		Parameters: v.cluster.Parameters, LastMemberID: v.cluster.LastMemberID, KeyState: v.buildKeyState().encode(),
 	}
+}
+
+// evictRetiredRoot removes the oldest retired root, and reports whether there was one. It leaves a shared list unchanged.
+func (s *rootSet) evictRetiredRoot() bool {
+	oldest := slices.IndexFunc(s.Bundle.Roots, func(root schema.Root) bool { return root.Status == schema.RootRetired })
+	if oldest >= 0 {
+		s.Bundle.Roots = slices.Concat(s.Bundle.Roots[:oldest], s.Bundle.Roots[oldest+1:])
+	}
+	return oldest >= 0
 }
 
 // A ControlVersion differs between two Views if their BuildControl does. The zero value is that of no View.

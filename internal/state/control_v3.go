@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/dkg"
 	"github.com/lomafreight/septet/schema"
 )
@@ -34,7 +33,7 @@ func MergeLegacyControl(control *schema.ControlRecord, legacy LegacyControl) *sc
 	if keptSharing != nil && control.Authority != nil {
 		keys.retireDroppedRoots(control.Authority, keptSharing, legacy.Retirement)
 	}
-	merged.KeyState = wire.Marshal(keys)
+	merged.KeyState = keys.encode()
 	return &merged
 }
 

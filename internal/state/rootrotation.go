@@ -126,8 +126,7 @@ func (t *transaction) publishRoot(entry *schema.RootEntry, certificate []byte) {
 	isReplacement := t.cluster.getRoots().isReplacing()
 	bundle, roots := t.editBundle(), t.editRoots()
 	if len(bundle.Roots) == schema.MaxRoots {
-		oldest := slices.IndexFunc(bundle.Roots, func(root schema.Root) bool { return root.Status == schema.RootRetired })
-		bundle.Roots = slices.Delete(bundle.Roots, oldest, oldest+1)
+		roots.evictRetiredRoot()
 	}
 	bundle.Roots = append(bundle.Roots, schema.Root{ID: entry.Root, Status: schema.RootPending, Certificate: certificate})
 	if isReplacement {

@@ -112,7 +112,6 @@ func TestCloseWritesQueuedFrames(t *testing.T) {
 	n, service := newEchoNode(t)
 	startNodes(n)
 	conn, accepted := n.dialAsClient(nil), <-service.accepted
-	testutil.RequireErrorIs(t, accepted.Send(make([]byte, protocol.MaxReplyLength+1)), ErrFrameTooLarge)
 	testutil.RequireNoError(t, accepted.Send(make([]byte, protocol.MaxReplyLength)))
 	accepted.Close()
 	testutil.RequireErrorIs(t, <-service.closed, net.ErrClosed)
@@ -121,6 +120,19 @@ func TestCloseWritesQueuedFrames(t *testing.T) {
 	}
 	_, err := conn.Receive()
 	testutil.RequireErrorIs(t, err, io.EOF)
+}
+
+func TestOverlongReplyClosesTheConnection(t *testing.T) {
+	t.Parallel()
+	n, service := newEchoNode(t)
+	startNodes(n)
+	conn, accepted := n.dialAsClient(nil), <-service.accepted
+	testutil.RequireErrorIs(t, accepted.Send(make([]byte, protocol.MaxReplyLength+1)), ErrFrameTooLarge)
+	testutil.RequireErrorIs(t, accepted.Send([]byte("later")), ErrFrameTooLarge)
+	testutil.RequireErrorIs(t, <-service.closed, ErrFrameTooLarge)
+	if reply, err := conn.Receive(); err == nil {
+		t.Fatalf("the client received %d bytes, expected a closed connection", len(reply))
+	}
 }
 
 func TestMalformedClientFramesAreReported(t *testing.T) {

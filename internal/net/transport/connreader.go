@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -147,7 +146,7 @@ func (c *Conn) allocatePayload(length uint32) error {
 	if err != nil {
 		// The stream cannot continue, but the client learns why.
 		refusal := &protocol.Refused{Refusal: *schema.Refuse(schema.Malformed, "%v", err)}
-		_ = c.Send(wire.Marshal(&protocol.Frame{Message: refusal})) // fails only if the connection is closed
+		_ = c.Send(protocol.EncodeReply(protocol.Frame{Message: refusal})) // fails only if the connection is closed
 		c.closeWithError(err)
 		return err
 	}

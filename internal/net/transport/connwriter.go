@@ -41,9 +41,10 @@ func (c *Conn) Send(payload []byte) error {
 }
 
 // SendWithPriority queues a frame and never blocks. The payload is not copied, and must not be modified
-// afterwards. ErrQueueFull closes the connection, so that the client never waits for a reply that was dropped.
+// afterwards. Every error closes the connection, so that the client never waits for a reply that was dropped.
 func (c *Conn) SendWithPriority(payload []byte, priority fairshare.Priority) error {
 	if err := checkFrameLength(uint64(len(payload)), protocol.MaxReplyLength); err != nil {
+		c.abort(err)
 		return err
 	}
 	c.mutex.Lock()

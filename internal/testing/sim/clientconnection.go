@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -45,7 +46,7 @@ type serverSession struct {
 func (*process) isCutOff() bool { return false }
 
 func (p *process) openSession(clientKey schema.PublicKey, send func([]byte)) serverSession {
-	replies := protocol.NewReplyPacker(p, func(frame protocol.Frame) { send(wire.Marshal(&frame)) })
+	replies := protocol.NewReplyPacker(p, func(frame protocol.Frame) { send(protocol.EncodeReply(frame)) })
 	session := p.inbox.NewSession(clientKey, replies.Send)
 	return serverSession{schema.PublicKeyOf(p.directory.SigningKey), func(frame protocol.Frame) {
 		for _, call := range replies.UnpackCalls(frame) {
@@ -147,6 +148,9 @@ func (c *clientConnection) Send(payload []byte) error {
 	if c.isClosed {
 		return errConnectionFailed
 	}
+	if len(payload) > protocol.MaxCallLength {
+		return transport.ErrFrameTooLarge
+	}
 	c.transmitCall(len(payload), func() {
 		c.process.chargeMessage(len(payload))
 		c.session.handle(*c.decodeFrame(payload))
@@ -168,6 +172,9 @@ func (c *clientConnection) MeasureSilence() time.Duration {
 }
 
 func (c *clientConnection) sendReply(encoded []byte) {
+	if len(encoded) > protocol.MaxReplyLength {
+		c.client.cluster.violate("a server sent a reply of %d bytes, expected at most %d", len(encoded), protocol.MaxReplyLength)
+	}
 	c.process.chargeMessage(len(encoded))
 	c.transmitReply(len(encoded), func() {
 		if frame := c.decodeFrame(encoded); c.client.DropsReply == nil || !c.client.DropsReply(frame.Message) {

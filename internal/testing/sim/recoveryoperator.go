@@ -87,7 +87,7 @@ func (r *Replica) callAnonymously(message protocol.Message, done func(planner.Re
 		key := schema.PublicKeyOf(p.directory.SigningKey)
 		p.inbox.NewSession(schema.PublicKey{}, func(frame protocol.Frame) {
 			var received protocol.Frame
-			c.require(wire.Unmarshal(wire.Marshal(&frame), &received))
+			c.require(wire.Unmarshal(protocol.EncodeReply(frame), &received))
 			reply := planner.Reply{Key: key, Message: received.Message}
 			switch message := received.Message.(type) {
 			case *protocol.Refused:
