@@ -3,7 +3,7 @@
 **Problem.** `db-0` of a dead host was refused on its replacement until the lease ended, for up to six hours. The message gave a log age, and did not
 mention that an operator can release the instance. Stateful sets and failovers reuse instance IDs, so they needed a person.
 
-**Decision.** Another host with the grant may take the instance once the holder has no live [incarnation](incarnations.md) and was marked down. The move revokes the lease's certificates.
+**Decision.** Another host with the grant may take the instance once the holder has no live [incarnation](incarnations.md) and was marked down. The move revokes the instance's certificates.
 
 | Option, on paper | Why it lost |
 |---|---|
@@ -27,8 +27,8 @@ mention that an operator can release the instance. Stateful sets and failovers r
 ## The rules as built
 
 Any host with the grant can take an instance whose holder has no live process, if its last one was marked down. The Issue or Register that
-does so deletes the holder's registrations, and **revokes the certificates of its lease**, since the holder may only be cut off.
-They count toward the new holder's [allowance](../docs/authorization.md#revocation). Its author must have seen the mark, so a request that was refused earlier moves nothing. A holder that returns is refused like any other host.
+does so deletes the holder's registrations, and **revokes the instance's unexpired certificates** (before state version 5, only those of the lease), since the holder may only be cut off.
+Those of the lease count toward the new holder's [allowance](../docs/authorization.md#revocation). Its author must have seen the mark, so a request that was refused earlier moves nothing. A holder that returns is refused like any other host.
 
 A host that has never run a process is not down, and neither is one whose command has taken or renewed a lease since the mark.
 Its instances move only when their leases end, apart from those that a marked process has registered, also before state version 4. The refusal says so:

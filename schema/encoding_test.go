@@ -54,6 +54,7 @@ var optionalFields = []string{
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
 	"Deregister.KeepsInstance", "EndpointOptions.Labels", "Issue.Lifetime", "Grant.MaxLifetime", "ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
 	"Issue.UsesRSA", "Issue.ExtraNames", "Grant.Issuers", "Grant.DNSSuffixes", "Grant.CertifiesAddresses", "CertificateTerms.RSAIssuer", "RootEntry.Permitted",
+	"CertificateTerms.UsesQualifier",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
@@ -155,6 +156,7 @@ func makeSamplesWithRoots() (samples []namedMessage) {
 	change := makeFilled(&ChangeMembership{})
 	change.AcceptsLogLoss = true
 	return append(samples, namedMessage{"Issue that accepts terms", &Request{Operation: issue}},
+		namedMessage{"CertificateTerms with a qualifier", &CertificateTerms{UsesQualifier: true}},
 		namedMessage{"ChangeMembership that accepts a log loss", &Request{Operation: change}})
 }
 

@@ -151,10 +151,13 @@ type CertificateTerms struct {
 	DistributionPoint string `json:"distribution_point,omitempty"`
 	// RSAIssuer, unless zero, signs in place of Issuer, which is then zero.
 	RSAIssuer RSAIssuer `json:"rsa_issuer,omitzero"`
+	// UsesQualifier puts a service without a common name in the attribute dnQualifier, and not in OU. It needs state version 5.
+	UsesQualifier bool `json:"uses_qualifier,omitempty"`
 }
 
 // Wire implements the canonical encoding.
 func (t *CertificateTerms) Wire(c *Codec) {
+	c.Marker(&t.UsesQualifier, "\xff") // every root ID is below 2^31
 	t.Issuer.Wire(c)
 	wire.Int64(c, &t.BundleVersion)
 	t.Subject.Wire(c)

@@ -92,6 +92,16 @@ func (h *harness) loadGenesis() {
 func useVersion1(parameters *schema.Parameters) { parameters.StateVersion = 1 }
 func useVersion2(parameters *schema.Parameters) { parameters.StateVersion = 2 }
 func useVersion3(parameters *schema.Parameters) { parameters.StateVersion = 3 }
+func useVersion4(parameters *schema.Parameters) { parameters.StateVersion = 4 }
+
+// signParameters returns the admins' request for the present parameters with edit.
+func (h *harness) signParameters(edit func(*schema.Parameters)) *schema.Request {
+	parameters := *h.getView().Parameters()
+	edit(&parameters)
+	return h.signAsAdmins(&schema.SetParameters{Parameters: parameters})
+}
+
+func useLatestVersion(parameters *schema.Parameters) { parameters.StateVersion = MaxStateVersion }
 
 // newServingHarness adds the authority, transport certificates, group "web" and hosts h1 and h2.
 func newServingHarness(t testing.TB, edits ...func(*schema.Parameters)) *harness {

@@ -68,7 +68,7 @@ func TestGrantWithoutANamespaceCoversNoneWithOne(t *testing.T) {
 
 func TestLongestNamespacedServiceWorks(t *testing.T) {
 	t.Parallel()
-	h, label := newServingHarness(t), strings.Repeat("x", schema.MaxLabelLength)
+	h, label := newServingHarness(t, useVersion4), strings.Repeat("x", schema.MaxLabelLength)
 	service := label + "." + label
 	grant := makeGrant(service)
 	grant.Networks = append(grant.Networks, "fd00::/8")

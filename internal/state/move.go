@@ -30,8 +30,13 @@ func (t *transaction) findMoveMark(target *instance, author *host) int64 {
 }
 
 // evictHolder ends the lease of target, and revokes its certificates, since the holder may only be cut off.
+// A holder that has released target and leased it again may still use a certificate of the earlier lease.
 func (t *transaction) evictHolder(target *instance) {
-	t.revokeCertificates(t.listLeaseCertificates(target))
+	for _, certificate := range t.listCertificates(target) {
+		if target.belongsToLease(certificate) || t.rules.MoveRevokesReleasedCertificates && certificate.EndAge >= t.seal.Age {
+			t.revokeCertificate(certificate)
+		}
+	}
 	t.endLease(target)
 }
 

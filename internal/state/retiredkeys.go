@@ -40,9 +40,15 @@ func (t *transaction) expireKeyRecord(recordKey trie.Key) {
 		t.noteTokenChange(recordKey)
 	}
 	t.records.Delete(recordKey)
-	if !t.rules.KeepsKeyFingerprints {
-		return
+	if t.rules.KeepsKeyFingerprints {
+		t.storeFingerprint(recordKey)
 	}
+}
+
+// makeModulusKey returns the key whose fingerprint stands for an RSA key. No record has that key.
+func makeModulusKey(modulus []byte) trie.Key { return kindPrincipal.hashKey(modulus) }
+
+func (t *transaction) storeFingerprint(recordKey trie.Key) {
 	fingerprint := computeFingerprint(recordKey)
 	if key, page, found := findRetiredKeyPage(t.records, fingerprint); !found {
 		page.Fingerprints = append(page.Fingerprints, fingerprint)

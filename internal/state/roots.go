@@ -176,13 +176,15 @@ func (t *transaction) planSetExtraRoot(o *schema.SetExtraRoot) (effect, *schema.
 	return func() { t.editBundle().ExtraRoots = next }, nil
 }
 
-// checkTerms refuses an Issue whose author could not verify the certificate.
-func (t *transaction) checkTerms(o *schema.Issue, host *host) *schema.Refusal {
+// checkTerms refuses an Issue whose author could not verify the certificate, or would escape its terms.
+func (t *transaction) checkTerms(o *schema.Issue, host *host, grant *parsedGrant) *schema.Refusal {
 	switch root := t.cluster.getRoots().getActiveIssuer().Root; {
 	case o.AcceptsTerms && !t.rules.RotatesRoots:
 		return schema.Refuse(schema.Unavailable, "certificate terms need state version 2, and the log has version 1")
 	case !o.AcceptsTerms && root != 0:
 		return schema.Refuse(schema.Conflict, "this program cannot verify a certificate of root %d: upgrade it on host %s", root, host.Name)
+	case !o.AcceptsTerms && t.rules.RefusesOutdatedPrograms && t.enforces(t.rules.RequiresTerms) && t.buildContentTerms(o, grant) != schema.CertificateTerms{}:
+		return schema.Refuse(schema.Conflict, "the request does not accept terms, which set the subject and the CRL distribution point of its certificate: upgrade the program on host %s", host.Name)
 	default:
 		return t.cluster.getRoots().checkNotReplacing()
 	}
@@ -196,10 +198,20 @@ func (t *transaction) chooseTerms(o *schema.Issue, host *host, grant *parsedGran
 		return
 	}
 	roots := t.cluster.getRoots()
-	t.terms = schema.CertificateTerms{Issuer: roots.getActiveIssuer(), BundleVersion: roots.Bundle.Version, Subject: grant.Subject, DistributionPoint: roots.DistributionPoint}
+	t.terms = t.buildContentTerms(o, grant)
+	t.terms.Issuer, t.terms.BundleVersion = roots.getActiveIssuer(), roots.Bundle.Version
 	if o.UsesRSA {
 		t.terms.Issuer, t.terms.RSAIssuer = schema.Issuer{}, roots.findActiveRSAKey(false).Issuer
 		t.rsaCertificateCount++
+	}
+}
+
+// buildContentTerms returns those terms of the certificate for o that do not depend on its issuer.
+func (t *transaction) buildContentTerms(o *schema.Issue, grant *parsedGrant) schema.CertificateTerms {
+	return schema.CertificateTerms{
+		Subject:           grant.Subject,
+		DistributionPoint: t.cluster.getRoots().DistributionPoint,
+		UsesQualifier:     t.rules.ReservesOrganizationalUnit && t.base.origin.profile.ExceedsCommonNameLength(o),
 	}
 }
 

@@ -200,6 +200,8 @@ func (t *transaction) planAddRSARoot(o *schema.AddRSARoot) (effect, *schema.Refu
 	switch next := cmp.Or(roots.findRSAKeyByStatus(0), roots.findRSAKeyByStatus(schema.RootPending)); {
 	case slices.ContainsFunc(roots.RSAKeys, func(key RSAKey) bool { return key.Issuer.Modulus == string(o.Modulus) }):
 		return nil, schema.Refuse(schema.Conflict, "this dealing has already been added; see `septet rsa list`")
+	case t.rules.KeepsModulusFingerprints && t.hasFingerprint(makeModulusKey(o.Modulus)):
+		return nil, schema.Refuse(schema.Conflict, "the key of this dealing is retired, and adding it would make its certificates and JWTs valid again: prepare and deal again")
 	case next != nil:
 		return nil, schema.Refuse(schema.Conflict, "RSA root %d is not yet active: wait for it, or retire it", next.Issuer.Root)
 	case len(roots.RSAKeys) == schema.MaxRSARoots:
@@ -212,6 +214,9 @@ func (t *transaction) planAddRSARoot(o *schema.AddRSARoot) (effect, *schema.Refu
 	return func() {
 		added := RSAKey{Issuer: schema.RSAIssuer{Root: schema.RSARootID(t.getNextIndex()), Modulus: string(o.Modulus)}, Dealing: o.RSADealing, Threshold: uint8(membership.Quorum())}
 		t.editRoots().RSAKeys = append(t.editRoots().RSAKeys, added)
+		if t.rules.KeepsModulusFingerprints {
+			t.storeFingerprint(makeModulusKey(o.Modulus))
+		}
 	}, nil
 }
 

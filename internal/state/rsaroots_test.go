@@ -162,3 +162,19 @@ func TestRecoveryKeepsOnlyTheRSARootsOfBothBranches(t *testing.T) {
 		})
 	}
 }
+
+func TestRetiredDealingCannotBeAddedAgain(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t, useVersion4)
+	beforeRaise := h.addRSARoot(1, 4, time.Hour)
+	h.accept(h.signParameters(useLatestVersion))
+	h.addJWTKey(2)
+	h.accept(h.signAsAdmins(&schema.RetireRSARoot{Root: beforeRaise}))
+	h.refuse(schema.Conflict, "is retired", h.signDealing(1))
+	h.addRSARoot(3, 4, time.Hour)
+	h.replaceRoot()
+	for label := range byte(3) {
+		h.refuse(schema.Conflict, "is retired", h.signDealing(1+label))
+	}
+	h.accept(h.signDealing(4))
+}

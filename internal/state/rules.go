@@ -112,7 +112,17 @@ type Rules struct {
 
 	// State version 5: revocation and lifetimes.
 
+	// A move also revokes the certificates of the instance's released leases.
+	MoveRevokesReleasedCertificates bool `since:"5"`
+
 	// State version 5: grants and roots.
+
+	// A subject has no organizational unit but the granted one.
+	ReservesOrganizationalUnit bool `since:"5"`
+	// An Issue without AcceptsTerms is refused if its terms would change the certificate.
+	RequiresTerms bool `since:"5"`
+	// The modulus of an RSA root or JWT key leaves a fingerprint, so that it is never added again.
+	KeepsModulusFingerprints bool `since:"5"`
 
 	// State version 5: batches and outcomes.
 
@@ -150,6 +160,11 @@ func (t *transaction) migrateState(previous, next *Rules) {
 	}
 	if previous.TalliesLosses && !next.TalliesLosses {
 		cluster.clearLossTallies()
+	}
+	if next.KeepsModulusFingerprints && !previous.KeepsModulusFingerprints {
+		for _, key := range cluster.getRoots().RSAKeys {
+			t.storeFingerprint(makeModulusKey(key.Dealing.Modulus))
+		}
 	}
 }
 

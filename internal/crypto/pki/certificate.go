@@ -23,6 +23,17 @@ func (p *Profile) HasBareCommonName(service string) bool {
 	return oid == oidCommonName && value == service
 }
 
+// ExceedsCommonNameLength reports whether the first DNS name of the certificate for issue is too long for a common name.
+func (p *Profile) ExceedsCommonNameLength(issue *schema.Issue) bool {
+	if options := issue.Options.Get(); options.IsAliasSubject && len(options.Aliases) > 0 {
+		return len(schema.AliasDNSName(p.domain, options.Aliases[0])) > maxCommonNameLength
+	}
+	if schema.HasNamespace(issue.Name.Service) {
+		return len(schema.ServiceDNSName(p.domain, issue.Name.Service)) > maxCommonNameLength
+	}
+	return len(issue.Name.Service)+len(p.serviceSuffix) > maxCommonNameLength
+}
+
 // chooseSubject returns the last attribute of a service's subject. ACME clients renew under the common
 // name, so it is the DNS name, and is absent if that is too long.
 func (p *Profile) chooseSubject(dnsName, service string) (oid, value string) {
@@ -97,7 +108,10 @@ func (p *Profile) EncodeCertificateTBS(index int64, entry *schema.CertificateEnt
 		}
 		t.altNames[serviceIndex], t.altNames[serviceIndex+1] = generalName{tagDNSName, serviceName}, generalName{tagDNSName, instanceName}
 		t.altNames[2+len(options.Aliases)] = generalName{tagURI, spiffeID}
-		if t.subjectOID, t.subject = p.chooseSubject(t.altNames[0].value, name.Service); len(t.subject) > maxCommonNameLength {
+		t.subjectOID, t.subject = p.chooseSubject(t.altNames[0].value, name.Service)
+		if t.subjectOID == oidUnitName && entry.Terms.UsesQualifier {
+			t.subjectOID = oidQualifier // It has no length limit, and no grant sets it.
+		} else if len(t.subject) > maxCommonNameLength {
 			label, namespace := schema.SplitService(t.subject) // A unit name has the same limit. No label ends with a dot.
 			t.namespace, t.subject = namespace, label+"."
 		}

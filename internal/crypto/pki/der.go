@@ -23,6 +23,7 @@ const (
 	oidCommonName         = "\x06\x03\x55\x04\x03"                     // 2.5.4.3
 	oidOrganizationName   = "\x06\x03\x55\x04\x0a"                     // 2.5.4.10
 	oidUnitName           = "\x06\x03\x55\x04\x0b"                     // 2.5.4.11
+	oidQualifier          = "\x06\x03\x55\x04\x2e"                     // 2.5.4.46, dnQualifier
 	oidSubjectKeyID       = "\x06\x03\x55\x1d\x0e"                     // 2.5.29.14
 	oidKeyUsage           = "\x06\x03\x55\x1d\x0f"                     // 2.5.29.15
 	oidSubjectAltName     = "\x06\x03\x55\x1d\x11"                     // 2.5.29.17
@@ -121,10 +122,14 @@ func (b *builder) addName(attributes ...attribute) {
 			if added.value == "" {
 				continue
 			}
+			tag := asn1.UTF8String
+			if added.oid == oidQualifier {
+				tag = asn1.PrintableString
+			}
 			b.addElement(asn1.SET, func() {
 				b.addElement(asn1.SEQUENCE, func() {
 					b.addRaw(added.oid)
-					b.addString(asn1.UTF8String, added.value)
+					b.addString(tag, added.value)
 				})
 			})
 		}

@@ -193,6 +193,9 @@ func (d *decoder) readEntry() (e entry) {
 }
 
 func (d *decoder) readEntryExtension(e *entry) {
+	if e.tag == tagCertificate {
+		d.readMarker() // uses_qualifier
+	}
 	e.root = d.readUnsigned(4)
 	if e.root != 0 && e.tag != tagRoot {
 		e.rootKey = d.readKey()
