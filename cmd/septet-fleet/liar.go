@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica"
 	"github.com/lomafreight/septet/internal/replica/node"
@@ -26,9 +27,9 @@ const (
 
 // liarOptions are the flags of the liar command.
 type liarOptions struct {
-	settingsPath, behaviourPath, clockOffsetPath string
-	plan                                         liar.Plan
-	logLevel                                     slog.Level
+	settingsPath, behaviourPath, clockOffsetPath, hostKeyPath string
+	plan                                                      liar.Plan
+	logLevel                                                  slog.Level
 }
 
 func newLiarCommand() *cobra.Command {
@@ -57,6 +58,8 @@ func newLiarCommand() *cobra.Command {
 	flags.DurationVar(&options.plan.ClockOffset, "clock-offset", 0, "`duration` to add to the wall clock, which may be negative")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.clockOffsetPath, "clock-offset-file", "", "`file` of one duration, read every 100 ms; while it exists it replaces --clock-offset")
+	flags.StringVar(&options.hostKeyPath, "host-key", "", "`file` with the key of a host that is granted the service \"a\", read once it exists")
+	flags.BoolVar(&options.plan.StaysWithinLimits, "within-limits", false, "stop short of each limit of a batch")
 	_ = command.MarkFlagRequired("config") // fails only for an undefined flag
 	return command
 }
@@ -99,6 +102,11 @@ func (o *liarOptions) readPlan() (liar.Plan, error) {
 	var err error
 	if plan.Behaviours, err = readBehaviours(o.behaviourPath, plan.Behaviours); err != nil {
 		return plan, err
+	}
+	if o.hostKeyPath != "" {
+		if plan.HostKey, err = config.LoadPrivateKey(o.hostKeyPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return plan, err
+		}
 	}
 	text, err := os.ReadFile(o.clockOffsetPath)
 	if err == nil {

@@ -9,9 +9,6 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// maxRSACertificatesPerBatch bounds the length of a batch's entries, each of which names its RSA root.
-const maxRSACertificatesPerBatch = 128
-
 // checkIssuerChoice refuses an issuer or an extra name that the grant or the issuing root does not allow.
 func (t *transaction) checkIssuerChoice(r *leaseRequest, o *schema.Issue) *schema.Refusal {
 	kind := schema.IssuerFROST
@@ -58,8 +55,8 @@ func (t *transaction) checkRSASigners(key *RSAKey) *schema.Refusal {
 	switch holders, _ := key.listHolders(t.cluster.Membership.Members); {
 	case len(holders) < int(key.Threshold):
 		return schema.Refuse(schema.Conflict, "%d members hold a share of RSA root %d, expected %d: the admins must deal again", len(holders), key.Issuer.Root, key.Threshold)
-	case t.rsaCertificateCount == maxRSACertificatesPerBatch:
-		return schema.Refuse(schema.Overloaded, "the batch already has %d RSA certificates", maxRSACertificatesPerBatch)
+	case t.rsaCertificateCount == MaxRSARequestsPerBatch:
+		return schema.Refuse(schema.Overloaded, "the batch already has %d RSA certificates", MaxRSARequestsPerBatch)
 	default:
 		return nil
 	}

@@ -107,11 +107,11 @@ func TestIssuerAndExtraNamesStayWithinTheGrantAndTheRoot(t *testing.T) {
 	}
 
 	var requests []*schema.Request
-	for index := range maxRSACertificatesPerBatch + 1 {
+	for index := range MaxRSARequestsPerBatch + 1 {
 		requests = append(requests, h.signRSAIssue(fmt.Sprint("i", index)))
 	}
 	outcomes := h.execute(requests...)
-	if last := outcomes[maxRSACertificatesPerBatch].Refusal; outcomes[maxRSACertificatesPerBatch-1].Refusal != nil || last == nil || last.Code != schema.Overloaded {
+	if last := outcomes[MaxRSARequestsPerBatch].Refusal; outcomes[MaxRSARequestsPerBatch-1].Refusal != nil || last == nil || last.Code != schema.Overloaded {
 		t.Errorf("the refusal of the last request is %v, expected only that one to be Overloaded", last)
 	}
 	h.replaceRoot() // The new root's entry has Permitted.

@@ -6,17 +6,14 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
 // rsaRetryDelay is about the time in which a full backlog drains.
 const rsaRetryDelay = 500 * time.Millisecond
 
-func (s *submission) usesRSA() bool {
-	issue, isIssue := s.Verified.Operation.(*schema.Issue)
-	_, isJWT := s.Verified.Operation.(*schema.IssueJWT)
-	return isIssue && issue.UsesRSA || isJWT
-}
+func (s *submission) usesRSA() bool { return state.UsesRSA(s.Verified.Operation) }
 
 // reserveRSABacklog refuses before the log what the RSA signers could not finish soon. It charges a caller and not
 // the author, whose logged requests anyone can replay. No caller and no relay can fill the backlog.

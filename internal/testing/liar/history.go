@@ -44,6 +44,8 @@ type memory struct {
 
 	// forgedCount makes each result of forgeRequests distinct. costlyBatchSize is that of the last costly batch.
 	forgedCount, costlyBatchSize int
+
+	batchOrder batchOrderMemory
 }
 
 func appendBounded[T any](list []T, element T) []T {

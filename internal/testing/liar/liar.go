@@ -37,6 +37,10 @@ type Plan struct {
 	// HasMalformedRequests makes invalid requests malformed instead of badly signed. It is for the simulator,
 	// which runs all replicas on one thread and does not model the cost of a signature check.
 	HasMalformedRequests bool
+	// HostKey, unless nil, is that of a host which is granted the service "a".
+	HostKey ed25519.PrivateKey
+	// StaysWithinLimits makes the behaviours that exhaust a limit of a batch stop short of it.
+	StaysWithinLimits bool
 }
 
 // Validate checks that every behaviour exists and has valid options.

@@ -24,7 +24,7 @@ type rule struct {
 
 // DescribeRules returns the manual of what Plan.Behaviours accepts beyond ListBehaviours.
 func DescribeRules() (text string) {
-	for _, group := range []map[string]*behaviour{auxiliaryBehaviours, recoveryBehaviours} {
+	for _, group := range []map[string]*behaviour{auxiliaryBehaviours, batchOrderBehaviours, recoveryBehaviours} {
 		for _, name := range slices.Sorted(maps.Keys(group)) {
 			text += fmt.Sprintf("  %-21s %s\n", name, group[name].summary)
 		}
@@ -70,6 +70,8 @@ func parseRule(text string) (_ *rule, err error) {
 		r.behaviour = behaviours[fields[0]]
 	case auxiliaryBehaviours[fields[0]] != nil:
 		r.behaviour = auxiliaryBehaviours[fields[0]]
+	case batchOrderBehaviours[fields[0]] != nil:
+		r.behaviour = batchOrderBehaviours[fields[0]]
 	case recoveryBehaviours[fields[0]] != nil:
 		r.behaviour = recoveryBehaviours[fields[0]]
 	default:

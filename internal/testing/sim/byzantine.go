@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 // Lie makes liars collude with behaviours, also across restarts. No behaviours make them honest.
 func (c *Cluster) Lie(liars []*Replica, behaviours ...string) {
 	for _, replica := range liars {
-		replica.IsFaulty, replica.plan = true, liar.Plan{Behaviours: behaviours, HasMalformedRequests: !c.HasBadlySignedRequests}
+		replica.IsFaulty, replica.plan = true, liar.Plan{Behaviours: behaviours, HasMalformedRequests: !c.HasBadlySignedRequests, HostKey: replica.plan.HostKey}
 		for _, other := range liars {
 			if other != replica {
 				replica.plan.Accomplices = append(replica.plan.Accomplices, other.Name)
@@ -29,6 +30,12 @@ func (r *Replica) CountLies(behaviour string) int {
 	}
 	return r.process.inbox.GetLieCounts()[behaviour]
 }
+
+// SetHostKey gives the replica a host's key, from the next call of Lie on.
+func (r *Replica) SetHostKey(key ed25519.PrivateKey) { r.plan.HostKey = key }
+
+// HasCollectedSteps is that of the running process's liar.Liar.
+func (r *Replica) HasCollectedSteps() bool { return r.process.inbox.HasCollectedSteps() }
 
 // AddTwin restarts the replica together with a second machine that has copies of its disks, and so
 // its keys and its address. Both run the honest code, and equivocate because they see different
