@@ -24,7 +24,7 @@ type IssueRequest struct {
 	// Options describe the endpoint further, and need state version 2. Leave Sender and IsMonitored unset.
 	Options schema.EndpointOptions
 	// Lifetime, unless 0, is NotAfter minus NotBefore, in whole seconds and at least 10. The certificate gets the
-	// cluster's or the grant's lifetime if that is shorter. It needs state version 4.
+	// cluster's or the grant's lifetime if that is shorter, and never less than five times max_clock_skew. It needs state version 4.
 	Lifetime time.Duration
 	// Issuer is schema.IssuerFROST, which is the default, or schema.IssuerRSA. The grant must allow it.
 	Issuer schema.IssuerKind

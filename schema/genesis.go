@@ -153,6 +153,12 @@ func (p *Parameters) Validate() error {
 	)
 }
 
+// ComputeMinLifetime returns the shortest lifetime of a certificate or a JWT from state version 5 on: five times MaxClockSkew,
+// in whole seconds. One that is backdated by the skew is then valid on arrival, whichever accepted date its batch has.
+func (p *Parameters) ComputeMinLifetime() time.Duration {
+	return min((5*p.MaxClockSkew + time.Second - 1).Truncate(time.Second), p.CertificateLifetime)
+}
+
 // HeartbeatInterval is how often an idle leader proposes an empty batch, so that age advances.
 func (p *Parameters) HeartbeatInterval() time.Duration {
 	return min(10*time.Second, p.CertificateLifetime/10).Truncate(time.Millisecond)

@@ -73,6 +73,7 @@ type EnableJWTKey struct {
 	Key       RSARootID
 	IssuerURL string
 	// Lifetime is "exp" minus "iat" of its JWTs, unless the cluster or a grant allows certificates less.
+	// From state version 5 on it is raised to Parameters.ComputeMinLifetime.
 	Lifetime time.Duration
 	// Delay is as in CertifyRSARoot.
 	Delay time.Duration

@@ -26,6 +26,7 @@ type Issue struct {
 	// and no heartbeats are expected. Any other value needs state version 4.
 	Incarnation IncarnationID `json:",omitempty"`
 	// Lifetime, unless 0, is NotAfter minus NotBefore, if the cluster and the grant allow that much. It needs state version 4.
+	// From version 5 on it is raised to Parameters.ComputeMinLifetime.
 	Lifetime time.Duration `json:",omitempty"`
 	// UsesRSA has the active RSA root sign the certificate. It needs AcceptsTerms and state version 4.
 	UsesRSA bool `json:",omitempty"`

@@ -111,7 +111,7 @@ func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetP
 			t.setParameters(o.Parameters)
 			t.cluster.ParametersSequence = t.computeLastSequence(request)
 		}, cmp.Or(checkSequence(request, t.cluster.ParametersSequence, "the", "parameters"), t.checkStateVersion(o.Parameters.StateVersion),
-			t.checkRetention(o.Parameters.Retention))
+			t.checkRetention(o.Parameters.Retention), t.checkGroupsAllowMinLifetime(&o.Parameters))
 }
 
 func (t *transaction) setParameters(parameters schema.Parameters) {

@@ -73,7 +73,7 @@ func TestAllowanceCountsCertificatesUntilTheyExpire(t *testing.T) {
 // Short certificates must not push long ones, which were not charged, out of the instance's record.
 func TestMixedLifetimesDoNotLiftTheBoundOnCertificates(t *testing.T) {
 	t.Parallel()
-	h := newSmallGrantHarness(t, 1, func(p *schema.Parameters) { p.CertificateLifetime = time.Hour })
+	h := newSmallGrantHarness(t, 1, useSmallSkew, func(p *schema.Parameters) { p.CertificateLifetime = time.Hour })
 	const roundCount = 3
 	for range roundCount {
 		for count := range 2 * certificatesPerPage {

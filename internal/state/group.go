@@ -63,7 +63,7 @@ func (t *transaction) planSetGroup(request *VerifiedRequest, scope scope, o *sch
 	}
 	return func() { t.storeGroup(o.Group, next) }, cmp.Or(scope.checkPatterns(o.Grant.Services...), scope.checkPatterns(current.Services...),
 		checkSequence(request, current.Sequence, "group", o.Group), t.checkTakeover(o.Group, current, next), t.checkRelayGrant(next), t.checkAliasVersion(o.Grant.Services),
-		t.checkGrantVersion(&o.Grant),
+		t.checkGrantVersion(&o.Grant), checkMaxLifetime(o.Group, &o.Grant, t.computeMinLifetime()),
 		checkSubjectChange(o.Group, current, next), checkExtraNameChange(o.Group, current, next))
 }
 

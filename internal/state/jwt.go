@@ -41,12 +41,24 @@ func (t *transaction) planIssueJWT(request *VerifiedRequest, o *schema.IssueJWT)
 	if refusal != nil {
 		return nil, refusal
 	}
-	lifetime := min(key.JWTLifetime, t.cluster.Parameters.CertificateLifetime, cmp.Or(grant.MaxLifetime, key.JWTLifetime))
+	lifetime, refusal := t.chooseJWTLifetime(key, grant)
+	if refusal != nil {
+		return nil, refusal
+	}
 	return func() {
 		t.terms, t.issuance = schema.CertificateTerms{BundleVersion: t.cluster.getRoots().Bundle.Version, RSAIssuer: key.Issuer}, t.makeShorterIssuance(lifetime)
 		t.rsaCertificateCount++
 		t.storeHost(host)
 	}, cmp.Or(t.checkJWTKey(key, o, lifetime), t.checkRSASigners(key), t.chargeHost(host, grant))
+}
+
+func (t *transaction) chooseJWTLifetime(key *RSAKey, grant *parsedGrant) (time.Duration, *schema.Refusal) {
+	minLifetime := t.computeMinLifetime()
+	if minLifetime > schema.MaxJWTLifetime {
+		return 0, schema.Refuse(schema.Conflict, "a JWT lasts at most %v, and needs five times max_clock_skew, which is %v: lower the skew", schema.MaxJWTLifetime, minLifetime)
+	}
+	preferred := min(key.JWTLifetime, t.cluster.Parameters.CertificateLifetime, cmp.Or(grant.MaxLifetime, key.JWTLifetime))
+	return max(preferred, minLifetime), checkMaxLifetime(grant.name, &grant.Grant, minLifetime)
 }
 
 func (t *transaction) checkJWTSubject(host *host, grant *parsedGrant, name schema.InstanceName) *schema.Refusal {

@@ -37,6 +37,7 @@ func newJWTHarness(t *testing.T) *harness {
 func TestJWTHasTheLoggedClaims(t *testing.T) {
 	t.Parallel()
 	h := newJWTHarness(t)
+	h.accept(h.signParameters(useSmallSkew))
 	operation := makeIssueJWT(h.addJWTKey(1), "a", "reports", "https://sts.example.com")
 	outcome := h.execute(h.sign("h1", operation))[0]
 	if outcome.Refusal != nil {
@@ -44,7 +45,7 @@ func TestJWTHasTheLoggedClaims(t *testing.T) {
 	}
 	_, encodedClaims, _ := strings.Cut(string(outcome.TBS), ".")
 	claims, _ := base64.RawURLEncoding.DecodeString(encodedClaims)
-	issuedAt := h.getView().Seal().Time.Time().Add(-min(h.getView().Parameters().MaxClockSkew, time.Minute/5)).Unix()
+	issuedAt := h.getView().Seal().Time.Time().Add(-h.getView().Parameters().MaxClockSkew).Unix()
 	requireEqual(h, "the claims", string(claims), fmt.Sprintf(`{"aud":["reports","https://sts.example.com"],"exp":%d,"iat":%d,"iss":%q,"jti":%q,"sub":"spiffe://%s/svc/%s"}`,
 		issuedAt+60, issuedAt, testIssuerURL, operation.FormatJWTID(), h.getView().origin.genesis.Domain, operation.Name.Service))
 	h.requireModelAgrees()

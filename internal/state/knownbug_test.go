@@ -20,14 +20,3 @@ func TestKnownBugLeaderSplitsAnOutageIntoSeveralAgeSteps(t *testing.T) {
 		t.Errorf("the log age is %v, so the bug is fixed: invert this test, and remove the known issue", age)
 	}
 }
-
-// An expected failure: a certificate should be valid at once on every clock that accepts its batch. See journal/bugs/authorization/short-lifetime-not-yet-valid.md.
-func TestKnownBugShortCertificateOfAFastLeaderIsNotYetValid(t *testing.T) {
-	t.Parallel()
-	h := newServingHarness(t)
-	h.accept(h.signIssueFor("a", 10*time.Second))
-	correctTime := h.now.Time().Add(-h.genesis.Parameters.MaxClockSkew)
-	if notBefore := h.parseLeaf().NotBefore; !notBefore.After(correctTime) {
-		t.Errorf("the certificate starts at %v, not after %v, so the bug is fixed: invert this test, and remove the known issue", notBefore, correctTime)
-	}
-}

@@ -90,7 +90,7 @@ func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 	}
 	issue, isIssue := r.Operation.(*schema.Issue)
 	if isIssue {
-		refusal = cmp.Or(refusal, t.checkTerms(issue, host, grant), t.checkIssuerChoice(r, issue))
+		refusal = cmp.Or(refusal, t.checkTerms(issue, host, grant), t.checkIssuerChoice(r, issue), checkMaxLifetime(grant.name, &grant.Grant, t.computeMinLifetime()))
 	}
 	if r.incarnation != nil && exceedsUnchargedRegistrations(target, r.incarnation) {
 		refusal = cmp.Or(refusal, t.chargeAllowance(host, grant, target, t.seal.Age+t.cluster.Parameters.CertificateLifetime))

@@ -21,6 +21,42 @@ const (
 
 // chooseLifetime returns NotAfter minus NotBefore of the certificate for issue.
 func (t *transaction) chooseLifetime(r *leaseRequest, issue *schema.Issue) time.Duration {
+	return max(t.computePreferredLifetime(r, issue), t.computeMinLifetime())
+}
+
+func (t *transaction) computeMinLifetime() time.Duration {
+	if !t.rules.HasMinLifetime {
+		return 0
+	}
+	return t.cluster.Parameters.ComputeMinLifetime()
+}
+
+// checkMaxLifetime refuses a group whose max_lifetime is below minLifetime.
+func checkMaxLifetime(name string, grant *schema.Grant, minLifetime time.Duration) *schema.Refusal {
+	if grant.MaxLifetime != 0 && grant.MaxLifetime < minLifetime {
+		return schema.Refuse(schema.Conflict, "max_lifetime of group %s is %v, expected at least %v, five times max_clock_skew: raise it, or lower the skew",
+			name, grant.MaxLifetime, minLifetime)
+	}
+	return nil
+}
+
+// checkGroupsAllowMinLifetime keeps the upgrade to HasMinLifetime from stopping a group's renewals. A later raise of the
+// skew is not checked: while three clocks are wrong it is the only request that can commit, and no operator's grant may block it.
+func (t *transaction) checkGroupsAllowMinLifetime(next *schema.Parameters) *schema.Refusal {
+	if t.cluster.getRules().HasMinLifetime || !GetRules(next.StateVersion).HasMinLifetime {
+		return nil
+	}
+	for _, value := range t.records.Scan(kindGroup.prefix()) {
+		record := decodeRecord[group](value)
+		if refusal := checkMaxLifetime(record.Name, &record.Grant, next.ComputeMinLifetime()); refusal != nil && !record.Deleted {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// computePreferredLifetime applies the request, the grant and the host's allowance.
+func (t *transaction) computePreferredLifetime(r *leaseRequest, issue *schema.Issue) time.Duration {
 	limit := t.cluster.Parameters.CertificateLifetime
 	if !t.rules.HasShorterLifetimes {
 		return limit

@@ -27,7 +27,7 @@ func makeServiceIssue(service, instance, address string) *schema.Issue {
 
 func TestLifetimeIsTheLeastOfTheRequestTheGrantAndTheCluster(t *testing.T) {
 	t.Parallel()
-	h, grant := newServingHarness(t), makeGrant("web-*")
+	h, grant := newServingHarness(t, useSmallSkew), makeGrant("web-*")
 	for index, c := range []struct{ requested, limit, expected time.Duration }{
 		{0, 0, testLifetime}, {10 * time.Second, 0, 10 * time.Second}, {time.Hour, 0, testLifetime},
 		{0, time.Minute, time.Minute}, {90 * time.Second, time.Minute, time.Minute}, {30 * time.Second, time.Minute, 30 * time.Second}, {0, time.Hour, testLifetime},
@@ -46,6 +46,50 @@ func TestLifetimeIsTheLeastOfTheRequestTheGrantAndTheCluster(t *testing.T) {
 	grant.MaxLifetime = time.Second
 	h.refuse(schema.Malformed, "max_lifetime", h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
 	h.requireModelAgrees()
+}
+
+// useSmallSkew allows the shortest lifetime.
+func useSmallSkew(parameters *schema.Parameters) {
+	parameters.MaxClockSkew = schema.MinCertificateLifetime / 5
+}
+
+func TestShortCertificateAndJWTAreValidOnEveryClockThatAcceptsTheirBatch(t *testing.T) {
+	t.Parallel()
+	h := newJWTHarness(t)
+	key := h.addJWTKey(1)
+	for _, skew := range []time.Duration{time.Second, 2500 * time.Millisecond, 12300 * time.Millisecond, 24 * time.Second} {
+		h.accept(h.signParameters(func(parameters *schema.Parameters) { parameters.MaxClockSkew = skew }))
+		for _, request := range []*schema.Request{h.sign("h1", makeIssueJWT(key, "a", "reports")), h.signIssueFor("b", 10*time.Second)} {
+			h.accept(request)
+			entry := testutil.Must(schema.ParseEntry(h.last.Entries[0])).(*schema.CertificateEntry)
+			if entry.NotBefore > h.now-toMilliseconds(skew) || entry.NotAfter < h.now+toMilliseconds(3*skew) {
+				t.Errorf("%T with a skew of %v is valid from %d to %d ms after its batch", request.Operation, skew, entry.NotBefore-h.now, entry.NotAfter-h.now)
+			}
+		}
+	}
+}
+
+func TestNoCertificateExceedsAGrantBelowTheMinimumLifetime(t *testing.T) {
+	t.Parallel()
+	h, grant := newServingHarness(t, useVersion4), makeGrant("web-*")
+	grant.MaxLifetime, grant.Issuers = time.Minute, []string{"frost", "jwt"}
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}), h.sign("h1", makeIssue("a", "")))
+	key := h.addJWTKey(1)
+	const reason = "max_lifetime of group web is 1m0s, expected at least 1m40s"
+	h.refuse(schema.Conflict, reason, h.signParameters(useLatestVersion))
+	h.accept(h.signParameters(useSmallSkew))
+	h.accept(h.signParameters(useLatestVersion))
+	h.accept(h.sign("h1", makeIssue("a", "")))
+
+	h.accept(h.signParameters(func(parameters *schema.Parameters) { parameters.MaxClockSkew = testLifetime / 5 }))
+	h.refuse(schema.Conflict, reason, h.sign("h1", makeIssue("a", "")))
+	h.refuse(schema.Conflict, reason, h.sign("h1", makeIssueJWT(key, "a", "reports")))
+	h.refuse(schema.Conflict, reason, h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+
+	h.accept(h.signParameters(func(parameters *schema.Parameters) {
+		parameters.CertificateLifetime, parameters.MaxClockSkew = 6*time.Hour, 13*time.Minute
+	}))
+	h.refuse(schema.Conflict, "a JWT lasts at most", h.sign("h1", makeIssueJWT(key, "a", "reports")))
 }
 
 func TestGrantWithoutANamespaceCoversNoneWithOne(t *testing.T) {
@@ -96,7 +140,7 @@ func TestInstanceWithoutAValidDNSNameIsRefused(t *testing.T) {
 
 func TestNamespacesLifetimesAndP521NeedStateVersion4(t *testing.T) {
 	t.Parallel()
-	version3, h := newServingHarness(t, useVersion3), newServingHarness(t)
+	version3, h := newServingHarness(t, useVersion3), newServingHarness(t, useSmallSkew)
 	capped, p521, short := makeGrant("web-*"), makeIssue("a", ""), makeIssue("b", "")
 	capped.MaxLifetime, short.Lifetime = time.Minute, time.Minute
 	p521.PublicKeyInfo = testutil.Must(x509.MarshalPKIXPublicKey(testutil.Must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)).Public()))

@@ -114,6 +114,8 @@ type Rules struct {
 
 	// A move also revokes the certificates of the instance's released leases.
 	MoveRevokesReleasedCertificates bool `since:"5"`
+	// A certificate or a JWT lasts at least Parameters.ComputeMinLifetime, and no grant may allow less.
+	HasMinLifetime bool `since:"5"`
 
 	// State version 5: grants and roots.
 

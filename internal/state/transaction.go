@@ -216,7 +216,7 @@ func (t *transaction) makeIssuance() schema.Issuance {
 	return t.makeShorterIssuance(t.cluster.Parameters.CertificateLifetime)
 }
 
-// makeShorterIssuance starts at most a fifth of lifetime early. With CertificateLifetime, that is the whole skew bound.
+// makeShorterIssuance starts at most a fifth of lifetime early. From state version 5 on, that is always the whole skew bound.
 func (t *transaction) makeShorterIssuance(lifetime time.Duration) schema.Issuance {
 	notBefore := truncateToSecond(t.seal.Time - toMilliseconds(min(t.cluster.Parameters.MaxClockSkew, lifetime/5)))
 	return schema.Issuance{NotBefore: notBefore, NotAfter: truncateToSecond(notBefore + toMilliseconds(lifetime))}

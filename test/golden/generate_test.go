@@ -26,7 +26,7 @@ func TestGenerate(t *testing.T) {
 	}
 	harness.Check(t, os.Mkdir(*outputDirectory, 0o755))
 	getPath := func(name string) string { return filepath.Join(*outputDirectory, name) }
-	cluster := harness.StartCluster(t, devcluster.Options{CertificateLifetime: time.Minute, GenesisArguments: []string{"--retention", "1m"}})
+	cluster := harness.StartCluster(t, devcluster.Options{CertificateLifetime: time.Minute, GenesisArguments: []string{"--retention", "1m", "--max-clock-skew", "4s"}})
 	cluster.RunSeptet("cert", "issue", "billing", "--instance", "golden", "--out", getPath("certificate")).Expect(0)
 	cluster.RunSeptet("name", "register", "billing", "--instance", "golden", "--address", "192.0.2.1:8443").Expect(0)
 	cluster.RunSeptet("cert", "revoke", cluster.IssueCertificate("billing", "revoked")).Expect(0)

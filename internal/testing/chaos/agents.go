@@ -20,7 +20,7 @@ const (
 	agentGroup, agentConsulToken = "agents", "0123456789abcdef0123456789abcdef"
 	// Agent i has its DNS server, status page and Consul API at the three ports from agentPortOffset+3i.
 	agentPortOffset = 80
-	shortLifetime   = 15 * time.Second
+	shortLifetime   = 10 * time.Second
 )
 
 // agentNames are the hosts that run `septet agent`. The last calls the replicas, and the others the relays.

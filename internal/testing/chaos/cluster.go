@@ -84,13 +84,8 @@ func startCluster(ctx context.Context, options Options) (_ *cluster, err error) 
 	}
 	c := &cluster{fleetExecutable: options.Executable, forwardsDatagrams: options.HasAgents, canLie: map[string]bool{}, hostProcesses: map[string]*devcluster.Process{}}
 	c.network = newNetwork(c.identifyNode)
-	var genesisArguments []string
-	if options.HasAgents { // docs/authorization.md requires lifetimes of five times the skew.
-		genesisArguments = []string{fmt.Sprint("--max-clock-skew=", min(shortLifetime, options.CertificateLifetime)/5)}
-	}
 	c.Cluster, err = devcluster.Open(ctx, devcluster.Options{
 		Executable: septetPath, Directory: options.Directory, BasePort: basePort, CertificateLifetime: options.CertificateLifetime, SiteSizes: options.SiteSizes,
-		GenesisArguments: genesisArguments,
 	})
 	if err != nil {
 		return nil, err

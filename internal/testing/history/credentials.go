@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
@@ -98,7 +97,7 @@ func (c *checker) verifyLeaf(o *observation, leaf *x509.Certificate, logged logg
 	serviceName, spiffeID := c.formatNames(o.Service)
 	e, isLogged := logged.entries[sha256.Sum256(leaf.RawTBSCertificate)]
 	isRSA := leaf.SignatureAlgorithm == x509.SHA256WithRSA
-	lifetime, maxLifetime := leaf.NotAfter.Sub(leaf.NotBefore), time.Duration(c.chain.genesis.parameters.lifetime)*time.Millisecond
+	lifetime, expectedLifetime := leaf.NotAfter.Sub(leaf.NotBefore), c.chain.genesis.parameters.computeLifetime(o.Lifetime)
 	switch {
 	case !bytes.Equal(leaf.RawSubjectPublicKeyInfo, o.PublicKeyInfo):
 		return fmt.Errorf("certificate %v is not for the delivered key", leaf.SerialNumber)
@@ -106,8 +105,8 @@ func (c *checker) verifyLeaf(o *observation, leaf *x509.Certificate, logged logg
 		return fmt.Errorf("certificate %v has the names %q, %v and %v, expected those of %s/%s and %q", leaf.SerialNumber, leaf.DNSNames, leaf.IPAddresses, leaf.URIs, o.Service, o.Instance, o.ExtraNames)
 	case isRSA != (o.Issuer == "rsa"):
 		return fmt.Errorf("certificate %v is signed with %v, and its issuer is %q", leaf.SerialNumber, leaf.SignatureAlgorithm, o.Issuer)
-	case lifetime != min(cmp.Or(o.Lifetime, maxLifetime), maxLifetime):
-		return fmt.Errorf("certificate %v lasts %v, and its request asks for %v of at most %v", leaf.SerialNumber, lifetime, o.Lifetime, maxLifetime)
+	case lifetime != expectedLifetime:
+		return fmt.Errorf("certificate %v lasts %v, expected %v for a request of %v", leaf.SerialNumber, lifetime, expectedLifetime, o.Lifetime)
 	case !isLogged && c.isLost(o, leaf.SerialNumber.Int64()):
 		return nil
 	case !isLogged || !isLoggedAt(leaf, e.index, e):

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -61,13 +62,25 @@ func (d *decoder) readAdmins() admins {
 
 type parameters struct {
 	stateVersion uint64
-	// lifetime is certificate_lifetime, in milliseconds.
-	lifetime int64
+	// lifetime is certificate_lifetime and skew is max_clock_skew, in milliseconds.
+	lifetime, skew int64
+}
+
+// computeLifetime returns the lifetime of a certificate whose request asks for requested, or for none with 0.
+func (p parameters) computeLifetime(requested time.Duration) time.Duration {
+	limit := time.Duration(p.lifetime) * time.Millisecond
+	if requested == 0 {
+		return limit
+	}
+	if p.stateVersion >= 5 {
+		requested = max(requested, time.Duration((5*p.skew+999)/1000)*time.Second)
+	}
+	return min(requested, limit)
 }
 
 func (d *decoder) readParameters() parameters {
-	p := parameters{d.readUnsigned(2), d.readInt64()}
-	d.readFixed(4 * 8)
+	p := parameters{d.readUnsigned(2), d.readInt64(), d.readInt64()}
+	d.readFixed(3 * 8)
 	return p
 }
 
