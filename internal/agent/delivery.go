@@ -3,14 +3,13 @@ package agent
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/internal/host/revocation"
+	"github.com/lomafreight/septet/internal/host/submit"
 )
 
 const (
@@ -24,9 +23,11 @@ const (
 	revocationListTimeout = 2 * time.Second
 	// supersededListTimeout bounds how long a renewal waits for the successor of a CRL, while the files are still valid.
 	supersededListTimeout = 10 * time.Second
-	// expiredCertificateDelay bounds how long a certificate that has expired waits for its
-	// successor before it is written with a new CRL. That write would delay the successor's.
+	// expiredCertificateDelay bounds how long a certificate that has expired, or no longer verifies, waits for its
+	// successor before a new CRL is written beside it. That write would delay the successor's.
 	expiredCertificateDelay = 30 * time.Second
+	// refusalCheckInterval is how soon that wait ends once the cluster has refused the successor.
+	refusalCheckInterval = time.Second
 	// minWriteInterval separates two writes, which bounds the reloads and the retained generations.
 	minWriteInterval = time.Second
 	// reloadPause separates reload_command from the next write. A server that is still reloading may
@@ -53,9 +54,11 @@ type delivery struct {
 	// isReloadPending is set from a write until a reload succeeds.
 	isReloadPending bool
 	// isDamaged is set from the check that finds a file missing until a write succeeds.
-	isDamaged     bool
-	check         fileCheck
-	nextWriteTime time.Time
+	isDamaged bool
+	// lostCertificate is the latest whose credential was neither in memory nor in the files.
+	lostCertificate certificateSummary
+	check           fileCheck
+	nextWriteTime   time.Time
 	// These end the waits of the next write. Each is zero until its wait begins.
 	successorDeadline, listDeadline time.Time
 	retryDelay                      time.Duration
@@ -82,13 +85,13 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 	}
 	d.checkFiles()
 	current := d.instance.getSnapshot()
-	if current.certificate == (certificateSummary{}) || (d.isWritten(current) && !d.isReloadPending) {
+	if current.certificate == (certificateSummary{}) && !d.instance.hasFormerCertificate || d.isWritten(current) && !d.isReloadPending {
 		d.recordProgress()
 		return
 	}
 	switch delay := d.computeDelay(current, time.Now()); {
 	case delay > 0:
-		d.task.ScheduleAfter(delay)
+		d.task.ScheduleAfter(min(delay, refusalCheckInterval))
 	case d.deliverSnapshot(ctx, current):
 		d.retryDelay = minDeliveryDelay
 	default:
@@ -127,7 +130,8 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 		return 0 // only the reload is pending
 	}
 	isNew := d.instance.renewalCount.Load() > 0 && current.certificate != d.writtenCertificate
-	if !isNew && now.After(current.certificate.notAfter) {
+	isUnusable := !isNew && now.After(current.certificate.notAfter) || d.lacksCredential(current)
+	if isUnusable && submit.FindRejection(d.instance.getRequestError()) == nil {
 		d.successorDeadline = cmp.Or(d.successorDeadline, now.Add(expiredCertificateDelay))
 		if now.Before(d.successorDeadline) {
 			return d.successorDeadline.Sub(now)
@@ -160,6 +164,11 @@ func isListSuperseded(list *revocation.List, certificate certificateSummary) boo
 		list.NextUpdate.Before(certificate.notBefore.Add(certificate.notAfter.Sub(certificate.notBefore)*2/3))
 }
 
+// lacksCredential reports whether the last attempt to write the certificate of current has found no credential, or there is none.
+func (d *delivery) lacksCredential(current snapshot) bool {
+	return current.certificate == d.lostCertificate || current.certificate == certificateSummary{}
+}
+
 func (d *delivery) isWritten(current snapshot) bool {
 	return !d.isDamaged && current.certificate == d.writtenCertificate && isSameList(current.revocationList, d.writtenList)
 }
@@ -167,23 +176,18 @@ func (d *delivery) isWritten(current snapshot) bool {
 // deliverSnapshot writes current unless it is in the files, reloads the workload and reports success.
 func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	i := d.instance
-	var err, damageErr error
+	var err, credentialErr, damageErr error
 	if d.writtenList == nil { // The start reads the stored CRL only beside a usable credential.
 		i.restoreRevocationList(i.service.Files.Directory)
 		current = i.getSnapshot()
 	}
 	if !d.isWritten(current) {
-		d.isReloadPending = true
-		err = d.writeFiles(current)
-		if err == nil {
-			d.writtenCertificate, d.writtenList = current.certificate, current.revocationList
-			d.successorDeadline, d.listDeadline, d.nextWriteTime = time.Time{}, time.Time{}, time.Now().Add(minWriteInterval)
-			d.isDamaged = false
-			i.releaseCredential(current.credential)
-		}
+		credentialErr, err = d.writeSnapshot(current)
 	}
 	if err == nil {
 		d.recordProgress()
+	}
+	if err == nil && d.isReloadPending {
 		err = runReloadCommand(ctx, i.service.Files)
 		if err == nil && len(i.service.Files.ReloadCommand) > 0 {
 			d.startReloadPause(time.Now())
@@ -191,7 +195,7 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 		d.check.statusHash, damageErr = d.inspectFiles()
 	}
 	d.isReloadPending = err != nil
-	if err != nil && ctx.Err() == nil {
+	if err = cmp.Or(err, credentialErr); err != nil && ctx.Err() == nil {
 		i.deliveryFailureCount.Add(1)
 		i.getLogger().Error("cannot deliver the files", "directory", i.service.Files.Directory, "error", err)
 	}
@@ -201,32 +205,32 @@ func (d *delivery) deliverSnapshot(ctx context.Context, current snapshot) bool {
 	return err == nil
 }
 
-func (d *delivery) writeFiles(current snapshot) error {
-	i, credential := d.instance, current.credential
+// writeSnapshot returns in credentialErr that the credential of current is lost, and in writeErr that the files lack what it could write.
+func (d *delivery) writeSnapshot(current snapshot) (credentialErr, writeErr error) {
+	credential := d.findCredential(current)
 	if credential == nil {
-		credential = i.loadStoredCredential(i.service.Files.Directory)
-		if credential == nil || credential.Receipt.Index != current.certificate.index {
-			i.identity.Renew()
-			return errors.New("the files no longer hold the latest credential; requesting a new one")
+		isFirstAttempt := !d.lacksCredential(current) // The successor may arrive before the next.
+		if d.lostCertificate = current.certificate; current.certificate != (certificateSummary{}) {
+			credentialErr = errCredentialLost
+		}
+		list := current.revocationList
+		isOwnDirectory := d.instance.hasFormerCertificate || d.writtenCertificate != certificateSummary{}
+		if isFirstAttempt || !isOwnDirectory || list == nil || list.Receipt == nil || isSameList(list, d.writtenList) {
+			return credentialErr, nil
 		}
 	}
-	credential = new(*credential)
-	credential.Bundle = current.bundle
-	files, err := credentials.Encode(credential, i.agent.client.Chain())
-	if err != nil {
-		return err
+	d.isReloadPending = true
+	if err := d.writeFiles(current, credential); err != nil {
+		return credentialErr, err
 	}
-	files[bundleMACFile] = formatBundleMAC(i.agent.hostKey, current.bundle.Version, current.bundle.ListCertificates())
-	if current.revocationList != nil {
-		files[credentials.RevocationListFile] = i.agent.revocationFiles.encodeList(current.revocationList)
+	d.writtenList, d.listDeadline, d.nextWriteTime = current.revocationList, time.Time{}, time.Now().Add(minWriteInterval)
+	if credential == nil {
+		return credentialErr, nil
 	}
-	if err := credentials.AddExtraFiles(files, i.service.Files.Extra, credential, current.revocationList); err != nil {
-		return err
+	d.writtenCertificate, d.lostCertificate, d.isDamaged = current.certificate, certificateSummary{}, false
+	if time.Now().Before(current.certificate.notAfter) { // Beside an expired one, only the first CRL waits.
+		d.successorDeadline = time.Time{}
 	}
-	err = d.store.write(files)
-	for _, path := range d.store.backupPaths {
-		i.getLogger().Warn("kept a file that the agent did not write under another name", "path", path)
-	}
-	d.store.backupPaths = nil
-	return err
+	d.instance.releaseCredential(current.credential)
+	return nil, nil
 }

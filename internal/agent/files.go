@@ -81,7 +81,7 @@ func (s *fileStore) write(files map[string][]byte) error {
 			err = directory.replaceGeneration(files, s.syncDirectory)
 		}
 	}
-	if err == nil {
+	if err == nil && files[credentials.KeyFile] != nil {
 		err = directory.restrictPreviousKeys(files)
 	}
 	if err == nil {

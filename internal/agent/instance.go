@@ -72,7 +72,7 @@ type instance struct {
 	// delivery is nil if the instance has no files.
 	delivery *delivery
 
-	// The start sets the next five fields, which others may read once lifecycle is not starting.
+	// The start sets the next six fields, which others may read once lifecycle is not starting.
 	identity *blocking.Identity
 	// startErr is why identity is nil.
 	startErr error
@@ -80,6 +80,8 @@ type instance struct {
 	cancel context.CancelFunc
 	// hasRestoredRoots says that the start found a credential, and with it the roots that the workload had last.
 	hasRestoredRoots bool
+	// hasFormerCertificate says that the start found a certificate of the instance in its files, whether or not that verified.
+	hasFormerCertificate bool
 	// insufficientTrust, unless nil, is what the client held when it could not verify the certificate in the files.
 	insufficientTrust *trustVersion
 

@@ -52,6 +52,8 @@ type storedFiles struct {
 	// certificate is set without a credential if it has expired, or if it does not verify.
 	certificate certificateSummary
 	credential  *renewal.Credential
+	// isOwn says that certificate names the instance.
+	isOwn bool
 }
 
 // inheritCredential puts the credential of predecessor in the snapshot, unless it is only in the directory of i.
@@ -75,6 +77,7 @@ func (i *instance) inheritCredential(predecessor *instance) {
 func (i *instance) restoreCredential(ctx context.Context, predecessor *instance) *renewal.Credential {
 	trust, directory, inherited := i.agent.getTrustVersion(), i.getDirectory(), i.getSnapshot().credential
 	stored := i.readStoredFiles(directory)
+	i.hasFormerCertificate = stored.isOwn
 	if i.delivery != nil {
 		i.delivery.startTask(ctx, stored.device)
 	}
@@ -136,6 +139,8 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 		stored.device = i.agent.findDeviceID(directory)
 		if leaf, err := readDirectory(directory, credentials.ReadUnverifiedCertificate); err == nil {
 			stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
+			name, _ := renewal.ParseInstanceName(leaf) // An error leaves the zero name.
+			stored.isOwn = name == i.service.InstanceName()
 		}
 		if i.isReplacedUnread(stored.certificate) {
 			return stored

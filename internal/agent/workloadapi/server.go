@@ -2,7 +2,7 @@
 //
 // Invariants: a caller is identified only by the credentials that the kernel reports for its
 // connection. It receives the keys of the instances that select it and of no others, and is never
-// sent a certificate that has expired or that the CRL lists. Its default SVID is always that of its first
+// sent a certificate that revocation.CheckCertificate refuses. Its default SVID is always that of its first
 // instance, and a response lacks the CRL only if its instances ask for that. Connections and streams are bounded.
 package workloadapi
 
@@ -27,6 +27,7 @@ import (
 	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/host/renewal"
 	"github.com/lomafreight/septet/internal/host/revocation"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -186,17 +187,22 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 
 // checkCredential returns why the certificate in state cannot be served, or nil.
 func checkCredential(name schema.InstanceName, state State) error {
-	switch credential := state.Credential; {
-	case credential == nil && state.Err == nil:
+	if state.Credential == nil && state.Err == nil {
 		return status.Errorf(codes.Unavailable, "the cluster has not yet supplied the first certificate of %s and its roots", name)
-	case credential == nil:
+	} else if state.Credential == nil {
 		return status.Errorf(codes.Unavailable, "%s has no certificate: %v", name, state.Err)
-	case state.RevocationList.IsRevoked(credential.Leaf):
-		return status.Errorf(codes.PermissionDenied, "the certificate of %s is revoked", name)
-	case time.Now().After(credential.Leaf.NotAfter):
-		return status.Errorf(codes.Unavailable, "the certificate of %s expired at %s", name, credential.Leaf.NotAfter.Format(time.RFC3339))
-	default:
+	}
+	rejected := submit.FindRejection(state.Err)
+	switch err := revocation.CheckCertificate(state.RevocationList, name, state.Credential.Leaf, time.Now()); {
+	case err == nil:
 		return nil
+	case errors.Is(err, revocation.ErrRevoked):
+		return status.Error(codes.PermissionDenied, err.Error())
+	case errors.Is(err, revocation.ErrRetired) && rejected != nil && rejected.Refusal.Code == schema.Unauthorized:
+		// The replacement of a root empties the CRL, so only the refusal of the renewal still shows a revocation.
+		return status.Errorf(codes.PermissionDenied, "%v, and its renewal is refused: %v", err, rejected)
+	default:
+		return status.Error(codes.Unavailable, err.Error())
 	}
 }
 

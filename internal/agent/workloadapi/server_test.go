@@ -84,6 +84,10 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 	withoutList := State{Bundle: c.Bundle(), Credential: valid.Credential}
 	withLongList := State{Bundle: c.Bundle(), Credential: valid.Credential, RevocationList: &client.RevocationList{Bundle: c.Bundle(), RevocationList: &x509.RevocationList{Number: big.NewInt(1), Raw: make([]byte, maxResponseSize)}}}
 	failed := State{Err: errors.New("not granted")}
+	retiredBundle := &verify.Bundle{Roots: []verify.Root{{Certificate: valid.Credential.Root, Status: schema.RootRetired}}}
+	retired := State{Bundle: retiredBundle, Credential: valid.Credential, RevocationList: &client.RevocationList{Bundle: retiredBundle, RevocationList: valid.RevocationList.RevocationList}}
+	retiredAndRefused := retired
+	retiredAndRefused.Err = &client.RejectedError{Refusal: *schema.Refuse(schema.Unauthorized, "instance web/a is revoked")}
 
 	user, group := os.Geteuid(), os.Getegid()
 	for name, test := range map[string]struct {
@@ -99,17 +103,19 @@ func TestCallerGetsOnlyItsUsableCertificates(t *testing.T) {
 			makeInstance("default", user, group, valid), makeInstance("expired", user, group, expired), makeInstance("revoked", user, group, revoked),
 			makeInstance("failed", user, group, failed), makeInstance("valid", user, group, valid),
 		}, codes.OK, []string{"web/default", "web/valid"}},
-		"long CRL":                {[]Instance{makeInstance("a", user, group, withLongList)}, codes.ResourceExhausted, nil},
-		"omitted CRL":             {[]Instance{omitRevocationList(makeInstance("a", user, group, withLongList))}, codes.OK, []string{"web/a"}},
-		"CRL that only one omits": {[]Instance{omitRevocationList(makeInstance("a", user, group, withLongList)), makeInstance("b", user, group, withLongList)}, codes.ResourceExhausted, nil},
-		"no CRL":                  {[]Instance{makeInstance("a", user, group, withoutList)}, codes.Unavailable, nil},
-		"unmapped":                {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
-		"revoked":                 {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
-		"expired":                 {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
-		"pending default":         {[]Instance{makeInstance("default", user, group, State{}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
-		"failed default":          {[]Instance{makeInstance("default", user, AnyID, failed), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
-		"expired default":         {[]Instance{makeInstance("default", AnyID, group, expired), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
-		"revoked default":         {[]Instance{makeInstance("default", user, group, revoked), makeInstance("a", user, group, valid)}, codes.PermissionDenied, nil},
+		"long CRL":                     {[]Instance{makeInstance("a", user, group, withLongList)}, codes.ResourceExhausted, nil},
+		"omitted CRL":                  {[]Instance{omitRevocationList(makeInstance("a", user, group, withLongList))}, codes.OK, []string{"web/a"}},
+		"CRL that only one omits":      {[]Instance{omitRevocationList(makeInstance("a", user, group, withLongList)), makeInstance("b", user, group, withLongList)}, codes.ResourceExhausted, nil},
+		"no CRL":                       {[]Instance{makeInstance("a", user, group, withoutList)}, codes.Unavailable, nil},
+		"unmapped":                     {[]Instance{makeInstance("a", user+1, AnyID, valid)}, codes.PermissionDenied, nil},
+		"revoked":                      {[]Instance{makeInstance("a", user, group, revoked)}, codes.PermissionDenied, nil},
+		"expired":                      {[]Instance{makeInstance("a", user, group, expired)}, codes.Unavailable, nil},
+		"retired root":                 {[]Instance{makeInstance("a", user, group, retired)}, codes.Unavailable, nil},
+		"revoked under a retired root": {[]Instance{makeInstance("a", user, group, retiredAndRefused)}, codes.PermissionDenied, nil},
+		"pending default":              {[]Instance{makeInstance("default", user, group, State{}), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"failed default":               {[]Instance{makeInstance("default", user, AnyID, failed), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"expired default":              {[]Instance{makeInstance("default", AnyID, group, expired), makeInstance("a", user, group, valid)}, codes.Unavailable, nil},
+		"revoked default":              {[]Instance{makeInstance("default", user, group, revoked), makeInstance("a", user, group, valid)}, codes.PermissionDenied, nil},
 	} {
 		svids, err := spiffeclient.FetchX509SVIDs(t.Context(), spiffeclient.WithAddr("unix://"+startServer(t, test.instances...)))
 		var hints []string

@@ -17,7 +17,7 @@ import (
 
 var (
 	// ErrRevoked matches a TLS handshake in which either certificate is revoked.
-	ErrRevoked = errors.New("revoked")
+	ErrRevoked = revocation.ErrRevoked
 	// ErrNoCredential matches a TLS handshake of an Identity before its first certificate.
 	ErrNoCredential = errors.New("no certificate yet")
 	// ErrNoRevocationList matches a TLS handshake before the client's first CRL.
@@ -97,8 +97,8 @@ func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if list.IsRevoked(credential.Leaf) {
-		return nil, errors.Join(fmt.Errorf("certificate %d of %s is %w", credential.Leaf.SerialNumber, i.config.Name, ErrRevoked), i.Err())
+	if err := revocation.CheckCertificate(list, i.config.Name, credential.Leaf, time.Now()); err != nil {
+		return nil, errors.Join(err, i.Err())
 	}
 	certificate := &tls.Certificate{PrivateKey: credential.Key, Leaf: credential.Leaf}
 	for _, element := range credential.ListChain() {

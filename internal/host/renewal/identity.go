@@ -136,7 +136,7 @@ func (i *Identity) Err() error { return i.current.Load().err }
 func (i *Identity) GetUsableCredential() (*Credential, error) {
 	current := i.current.Load()
 	held, isConfirming := i.set.config.Revocations.GetState()
-	if c := current.credential; c != nil && i.set.env.WallTime().Before(c.Leaf.NotAfter) && !held.IsRevoked(c.Leaf) && !revocation.IsIssuerRetired(held, c.Leaf) {
+	if c := current.credential; c != nil && revocation.CheckCertificate(held, i.config.Name, c.Leaf, i.set.env.WallTime()) == nil {
 		if !isConfirming {
 			return c, nil
 		}

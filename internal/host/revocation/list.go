@@ -116,18 +116,6 @@ func (l *List) getIndex() int64 {
 	return l.Number.Int64()
 }
 
-// IsIssuerRetired reports whether the bundle of l, which may be nil, has retired the root of leaf.
-func IsIssuerRetired(l *List, leaf *x509.Certificate) bool {
-	if l == nil {
-		return false
-	}
-	if root := l.Bundle.FindIssuer(leaf); root != nil {
-		return root.Status == schema.RootRetired
-	}
-	// A full bundle drops its oldest retired root. One that precedes leaf may not have its root yet.
-	return l.Bundle.Version > leaf.SerialNumber.Int64() && (l.Bundle.IsRetired(0) || leaf.SignatureAlgorithm == x509.SHA256WithRSA)
-}
-
 // VerifyStored returns the List of the CRLs from an earlier run that a trusted root of bundle has signed.
 func VerifyStored(bundle *verify.Bundle, lists []*x509.RevocationList) (*List, error) {
 	if bundle == nil {
