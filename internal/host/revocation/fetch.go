@@ -33,25 +33,29 @@ const (
 
 // FetchLatest returns a verified CRL that is at most 5 seconds behind the latest committed revocation. It fails without a quorum.
 func (t *Tracker) FetchLatest(scope *sched.Scope, done func(*List, error)) {
-	fetchFrom := func(index int64) { t.fetchList(scope, index, peers.Options{}, done) }
-	pollMembers := func() { t.pollLatestIndex(scope, env.Then(done, fetchFrom)) }
 	startedAt, retryScope := t.env.Now(), scope.WithTimeout(names.MaxStaleness)
 	// The resolver may ask too few members to show that a quorum is lost.
 	t.config.Peers.ScheduleQuorumProbe(retryScope, func(*peers.Peer) bool { return false })
 	t.resolveAnnouncement(scope, retryScope, nil, env.CloseBefore(retryScope, func(index int64, err error) {
 		switch {
 		case errors.Is(err, submit.ErrNoHostKey):
-			t.config.Reader.GetChain(scope, env.Then(done, func(*verify.Chain) { pollMembers() }))
+			t.config.Reader.GetChain(scope, env.Then(done, func(*verify.Chain) { t.PollLatest(scope, done) }))
 		case errors.Is(err, names.ErrNotFresh):
 			done(nil, t.config.Peers.AddQuorumLoss(err, startedAt))
 		case err != nil:
 			done(nil, err)
 		case index == 0:
-			pollMembers()
+			t.PollLatest(scope, done)
 		default:
-			fetchFrom(index)
+			t.fetchList(scope, index, peers.Options{}, done)
 		}
 	}))
+}
+
+// PollLatest returns a verified CRL with every revocation that had committed before the call. It asks a quorum of members
+// and needs no sync, so it also serves a revoked host.
+func (t *Tracker) PollLatest(scope *sched.Scope, done func(*List, error)) {
+	t.pollLatestIndex(scope, env.Then(done, func(index int64) { t.fetchList(scope, index, peers.Options{}, done) }))
 }
 
 // resolveAnnouncement retries ErrNotFresh during retryScope, since the resolver reports it after one failed sync, which
