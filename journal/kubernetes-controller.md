@@ -91,4 +91,3 @@ A second reading of the election, the join and the RSA issuer found [one bug](bu
 ## Open
 
 - Make `v1` the default of CI once conda-forge has Kubernetes 1.37.
-- An API server that vanishes without closing its connections [delays removals by 45 s](bugs/endpoints/kubernetes-removal-after-an-outage.md).

@@ -1,11 +1,15 @@
 package test
 
 import (
+	"errors"
+	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,5 +99,63 @@ func TestSuccessorWithOutdatedWatchesWithdrawsNoEndpoint(t *testing.T) {
 	}
 	resumeWatches()
 	c.waitForCondition(request, issuedCondition)
+	stopWatch()
+}
+
+// startTCPProxy puts a proxy in the controller's kubeconfig, for the controllers that start later. After silenceConnections,
+// the connections that were open carry no byte and are never closed, as if their API server's machine were lost.
+func (c *cluster) startTCPProxy() (silenceConnections func()) {
+	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := testutil.Must(url.Parse(c.loadKubeconfig("septet-controller").Host))
+	var generation atomic.Int32
+	copyBytes := func(target, source net.Conn, ownGeneration int32) {
+		buffer := make([]byte, 1<<16)
+		for {
+			length, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			if generation.Load() == ownGeneration {
+				_, _ = target.Write(buffer[:length]) // The other direction ends with the error.
+			}
+		}
+	}
+	go func() {
+		for {
+			accepted := testutil.Must(listener.Accept())
+			dialed := testutil.Must(net.Dial("tcp", server.Host))
+			c.t.Cleanup(func() { _ = errors.Join(accepted.Close(), dialed.Close()) })
+			go copyBytes(dialed, accepted, generation.Load())
+			go copyBytes(accepted, dialed, generation.Load())
+		}
+	}()
+	c.requireShell(fmt.Sprintf(`export KUBECONFIG=septet-controller.kubeconfig
+		kubectl config set-cluster proxy --server https://%s --tls-server-name %s --certificate-authority ca.pem
+		kubectl config set-context test --cluster proxy`, listener.Addr(), server.Hostname()))
+	return func() { generation.Add(1) }
+}
+
+func TestLossOfTheLeaderAndItsAPIServerWithdrawsNoEndpoint(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	c := startCluster(t, devcluster.Options{})
+	c.installWithoutPods()
+	silenceConnections := c.startTCPProxy()
+	leader := c.startController(1)
+	c.waitForMetric(1, "septet_kubernetes_leader 1")
+	c.startController(2)
+	c.createNamespace("retail", "shop")
+	c.applyManifest("retail", formatService("shop"))
+	staying := c.createReadyPod(newPod("retail", "staying", "shop"), "10.244.0.1")
+	stopWatch := c.forbidWithdrawal(shopQuery.Service, "10.244.0.1:8443")
+	c.createReadyPod(newPod("retail", "deleted", "shop"), "10.244.0.2")
+	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443", "10.244.0.2:8443")
+
+	leader.Kill()
+	silenceConnections()
+	c.requireShell("kubectl -n retail delete pod deleted --force")
+	c.waitForCondition(c.requestPodCertificate(staying), issuedCondition)
+	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443")
 	stopWatch()
 }

@@ -12,6 +12,6 @@
 | Replace the informers after an outage | Every handler must register again, and both caches are in memory meanwhile. |
 | **A reflector, whose backoff can be set, that writes to a map** | Chosen. It repeats after 0.3 to 0.6 s. A second list reports only the objects that have changed, the deleted ones first. |
 
-**Limit.** An API server that vanishes without closing its connections is noticed after 45 s, by client-go's HTTP/2 pings. Shorter ones would make a briefly overloaded server list every pod again.
+An API server that vanishes without closing its connections was [a second bug](kubernetes-silent-api-server.md).
 
 **Test.** `TestStoreReportsTheChangesOfAnOutageWithinASecondOfItsEnd`. `TestLoad` restarts the real API server, and prints the time of the next removal.

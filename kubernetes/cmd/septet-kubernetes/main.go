@@ -30,6 +30,12 @@ import (
 // gcPercent trades collector time for memory, unless GOGC is set. See journal/kubernetes-performance.md.
 const gcPercent = 40
 
+// configureKeepalive makes client-go close a connection 3 s after its API server has become silent, instead of 45 s. The
+// watches and the Lease share that connection. client-go reads these settings only from the environment.
+func configureKeepalive() error {
+	return errors.Join(os.Setenv("HTTP2_READ_IDLE_TIMEOUT_SECONDS", "1"), os.Setenv("HTTP2_PING_TIMEOUT_SECONDS", "2"))
+}
+
 // An environment is what both commands get from the root's flags and from the pod.
 type environment struct {
 	configPath string
@@ -117,6 +123,9 @@ func newControllerCommand(e *environment) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(gcPercent)
+			}
+			if err := configureKeepalive(); err != nil {
+				return err
 			}
 			host, err := config.LoadHost(e.configPath)
 			if err != nil {

@@ -233,16 +233,6 @@ func (c *controller) leadTerm(ctx context.Context) error {
 }
 
 func (c *controller) runControllers(ctx context.Context, registry *instances.Registry) error {
-	if !c.waitForStores(ctx) {
-		return nil
-	}
-	// With older objects than its predecessor has had, this leader would withdraw ready pods and register others.
-	if err := runAll(ctx, registry.WaitUntilReady,
-		func(ctx context.Context) error { return c.pods.WaitUntilCurrent(ctx, c.Logger) },
-		func(ctx context.Context) error { return c.services.WaitUntilCurrent(ctx, c.Logger) },
-	); err != nil {
-		return err
-	}
 	podController := &pods.Controller{Pods: c.pods, Services: c.services, Registry: registry, Recorder: c.recorder, Logger: c.Logger}
 	if err := podController.DeclareAll(ctx); err != nil {
 		return err

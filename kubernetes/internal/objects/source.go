@@ -48,24 +48,30 @@ func NewSource(server client.WithWatch, kind schema.GroupVersionKind, selectors 
 	}
 }
 
-// compactLists compacts each page of a list. A reflector would otherwise hold every complete object at once, if the API
-// server cannot stream them in a watch.
+// compactLists gives a reflector each list as one page of compact objects, since it would otherwise hold every complete
+// object at once. The list has every change that precedes the call, whatever resource version the reflector accepts.
+// If a continue token expires, the list fails, and the reflector repeats it.
 func compactLists(source toolscache.ListerWatcherWithContext, compact func(runtime.Object) runtime.Object) toolscache.ListerWatcher {
-	listPage := func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
-		options.Limit, options.ResourceVersion, options.ResourceVersionMatch = pageSize, "", "" // The API server ignores Limit at version "0".
-		list, err := source.ListWithContext(ctx, options)
-		if err != nil {
-			return nil, err
+	listAll := func(ctx context.Context, _ metav1.ListOptions) (runtime.Object, error) {
+		all := new(metainternalversion.List)
+		for {
+			page, err := source.ListWithContext(ctx, metav1.ListOptions{Limit: pageSize, Continue: all.Continue})
+			if err != nil {
+				return nil, err
+			}
+			pageMeta, err := meta.ListAccessor(page)
+			if err != nil {
+				return nil, err
+			}
+			all.ResourceVersion, all.Continue = pageMeta.GetResourceVersion(), pageMeta.GetContinue()
+			err = meta.EachListItem(page, func(item runtime.Object) error {
+				all.Items = append(all.Items, compact(item))
+				return nil
+			})
+			if err != nil || all.Continue == "" {
+				return all, err
+			}
 		}
-		listMeta, err := meta.ListAccessor(list)
-		if err != nil {
-			return nil, err
-		}
-		page := &metainternalversion.List{ListMeta: metav1.ListMeta{ResourceVersion: listMeta.GetResourceVersion(), Continue: listMeta.GetContinue()}}
-		return page, meta.EachListItem(list, func(item runtime.Object) error {
-			page.Items = append(page.Items, compact(item))
-			return nil
-		})
 	}
-	return &toolscache.ListWatch{ListWithContextFunc: listPage, WatchFuncWithContext: source.WatchWithContext}
+	return &toolscache.ListWatch{ListWithContextFunc: listAll, WatchFuncWithContext: source.WatchWithContext}
 }

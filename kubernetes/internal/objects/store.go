@@ -19,6 +19,9 @@ import (
 // grows to a minute, for which ended pods would stay registered after an outage of the API server.
 const reconnectDelay = 300 * time.Millisecond
 
+// resumeDuration is the time for which a reflector resumes a watch whose connection is lost, before it lists again.
+const resumeDuration = time.Second
+
 // A Store holds the objects of one kind, as type T of this package. It is safe for concurrent use.
 type Store[T any] struct {
 	Kind schema.GroupVersionKind
@@ -27,31 +30,57 @@ type Store[T any] struct {
 	// filled is closed after the first list.
 	filled     chan struct{}
 	markFilled func()
+	// relists takes the calls of Relist to Run, each as the function that ends it.
+	relists chan func()
 
 	// changeMutex orders the changes and their callbacks, which may read the Store. It guards callbacks.
 	changeMutex sync.Mutex
 	callbacks   map[*func(previous, current *T)]bool
 
 	mutex sync.RWMutex
-	// namespaces maps a namespace and a name to an object. It has every change up to the resource version.
+	// namespaces maps a namespace and a name to an object.
 	namespaces map[string]map[string]*T
-	version    string
 }
 
 // NewStore returns a Store that Run fills from source.
 func NewStore[T any](kind schema.GroupVersionKind, source toolscache.ListerWatcherWithContext) *Store[T] {
 	filled := make(chan struct{})
 	return &Store[T]{
-		Kind: kind, source: source, filled: filled, markFilled: sync.OnceFunc(func() { close(filled) }),
+		Kind: kind, source: source, filled: filled, markFilled: sync.OnceFunc(func() { close(filled) }), relists: make(chan func()),
 		callbacks: map[*func(previous, current *T)]bool{}, namespaces: map[string]map[string]*T{},
 	}
 }
 
 // Run follows the API server until ctx ends.
 func (s *Store[T]) Run(ctx context.Context) {
-	toolscache.NewReflectorWithOptions(compactLists(s.source, s.compactListed), nil, storeWriter[T]{s}, toolscache.ReflectorOptions{
-		Name: s.Kind.Kind, TypeDescription: s.Kind.String(), Backoff: &wait.Backoff{Duration: reconnectDelay, Jitter: 1},
-	}).RunWithContext(ctx)
+	for onList := func() {}; ctx.Err() == nil; {
+		reflector := toolscache.NewReflectorWithOptions(compactLists(s.source, s.compactListed), nil, storeWriter[T]{s, onList}, toolscache.ReflectorOptions{
+			Name: s.Kind.Kind, TypeDescription: s.Kind.String(), Backoff: &wait.Backoff{Duration: reconnectDelay, Jitter: 1},
+		})
+		reflector.MaxInternalErrorRetryDuration = resumeDuration
+		reflectorContext, stopReflector := context.WithCancel(ctx)
+		var running wait.Group
+		running.StartWithContext(reflectorContext, reflector.RunWithContext)
+		select {
+		case onList = <-s.relists:
+		case <-ctx.Done():
+		}
+		stopReflector()
+		running.Wait()
+	}
+}
+
+// Relist returns nil once s has every change that precedes the call, and otherwise the error of ctx. A watch can lag by
+// any time without a sign, so Relist replaces the reflector, whose first list is consistent. Calls must not overlap.
+func (s *Store[T]) Relist(ctx context.Context) error {
+	listed, markListed := context.WithCancel(ctx)
+	defer markListed()
+	select {
+	case s.relists <- markListed:
+		<-listed.Done()
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // compactListed returns the stored object if complete has its version, so that a second list does not double the memory.
@@ -70,12 +99,6 @@ func (s *Store[T]) WaitUntilFilled(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-func (s *Store[T]) getVersion() string {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.version
 }
 
 // Get returns nil if there is no object with key.
@@ -115,7 +138,11 @@ func (s *Store[T]) Watch(ctx context.Context, callback func(previous, current *T
 }
 
 // A storeWriter takes the changes of a reflector. Its methods run on one goroutine.
-type storeWriter[T any] struct{ *Store[T] }
+type storeWriter[T any] struct {
+	*Store[T]
+	// onList is called after each list has been applied.
+	onList func()
+}
 
 // setObject deletes key if current is nil.
 func (w storeWriter[T]) setObject(key types.NamespacedName, current *T) {
@@ -153,16 +180,16 @@ func (w storeWriter[T]) Add(object any) error { return w.Update(object) }
 func (w storeWriter[T]) Update(object any) error {
 	compact := any(Compact(object.(runtime.Object)))
 	w.setObject(getKey(compact), compact.(*T))
-	return w.Bookmark(getResourceVersion(object))
+	return nil
 }
 
 func (w storeWriter[T]) Delete(object any) error {
 	w.setObject(getKey(object), nil)
-	return w.Bookmark(getResourceVersion(object))
+	return nil
 }
 
 // Replace takes the results of compactListed, and reports only those that have changed. The deletions come first, since they are urgent.
-func (w storeWriter[T]) Replace(objects []any, version string) error {
+func (w storeWriter[T]) Replace(objects []any, _ string) error {
 	isListed := make(map[types.NamespacedName]bool, len(objects))
 	for _, object := range objects {
 		isListed[getKey(object)] = true
@@ -177,14 +204,8 @@ func (w storeWriter[T]) Replace(objects []any, version string) error {
 			w.setObject(key, listed)
 		}
 	}
-	defer w.markFilled()
-	return w.Bookmark(version)
-}
-
-func (w storeWriter[T]) Bookmark(version string) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.version = version
+	w.markFilled()
+	w.onList()
 	return nil
 }
 

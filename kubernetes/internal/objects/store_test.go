@@ -102,8 +102,8 @@ func TestStoreReportsTheChangesOfAnOutageWithinASecondOfItsEnd(t *testing.T) {
 		server.changeState(func() { server.isDown = false })
 		time.Sleep(time.Second)
 		requireChanges("changed@2 to changed@6", "deleted@3 to none", "none to added@7")
-		if count := len(store.List("retail")); count != 3 || store.getVersion() != "9" {
-			t.Errorf("the store has %d pods at version %s, expected 3 at version 9", count, store.getVersion())
+		if count := len(store.List("retail")); count != 3 {
+			t.Errorf("the store has %d pods, expected 3", count)
 		}
 	})
 }

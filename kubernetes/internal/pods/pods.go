@@ -15,8 +15,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/tools/record"
 
 	"github.com/lomafreight/septet/internal/host/reconcile"
@@ -33,18 +35,42 @@ const (
 	maxServicesPerPod = 32
 )
 
-// A Controller keeps Registry in step with Pods and Services.
+// A Registry is what a Controller uses of an *instances.Registry.
+type Registry interface {
+	WaitUntilReady(context.Context) error
+	GetDomain() string
+	GetGrant() *instances.Grant
+	GrantChanges() <-chan struct{}
+	SetPod(key types.NamespacedName, uid types.UID, desired []instances.Instance) error
+	MarkComplete()
+}
+
+// A Controller keeps Registry in step with Pods and Services, for one term.
 type Controller struct {
 	Pods     *objects.Store[objects.Pod]
 	Services *objects.Store[objects.Service]
-	Registry *instances.Registry
+	Registry Registry
 	Recorder record.EventRecorder
 	Logger   *slog.Logger
+
+	// declaredKeys has the pods of DeclareAll until Run has subscribed to Pods, which reports no earlier deletion.
+	declaredKeys []fairqueue.Key
 }
 
 // DeclareAll passes every pod to the Registry, which then releases what else its predecessor has held. Call it before Run.
 func (c *Controller) DeclareAll(ctx context.Context) error {
+	// The lists follow the adoption, which stops the predecessor. So they have every change on which that has acted.
+	if err := c.Registry.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	var lists errgroup.Group
+	lists.Go(func() error { return c.Pods.Relist(ctx) })
+	lists.Go(func() error { return c.Services.Relist(ctx) })
+	if err := lists.Wait(); err != nil {
+		return err
+	}
 	for _, pod := range c.Pods.List(metav1.NamespaceAll) {
+		c.declaredKeys = append(c.declaredKeys, pod.GetKey())
 		if _, err := c.reconcilePod(ctx, pod.GetKey()); err != nil {
 			return err
 		}
@@ -82,6 +108,11 @@ func (c *Controller) watchChanges(ctx context.Context, enqueue func(fairqueue.Ke
 			}
 		}
 	})
+	// A pod or a Service may have been deleted between DeclareAll and the subscriptions.
+	for _, key := range c.declaredKeys {
+		enqueue(key)
+	}
+	c.declaredKeys = nil
 }
 
 func (c *Controller) reportProblem(service *objects.Service, err error) {
