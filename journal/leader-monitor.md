@@ -106,6 +106,7 @@ succession the deadlines double with each. The first f of those leaders share on
 | A member forwards over 500 requests a second that add no entry, after a burst of 6,144 | it is held to 600 requests a second for a minute |
 | A member sends over 20 ceremony steps or votes on silent hosts a second that are refused, after a burst of 64 | its further ones are ignored |
 | A leader proposes more of either kind than all members together could forward, or repeats one in a batch | complaint |
+| A batch exceeds [one of its limits](batch-limits.md) | complaint |
 | Over one batch a second adds only its seal, after a burst of 32 | the leader holds requests that a dry run refuses, for up to 500 ms; members time those a second later |
 | Over four such batches a second, after a burst of 256, do not start with a request that was valid in the last 17 slots | complaint |
 

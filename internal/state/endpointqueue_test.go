@@ -153,6 +153,7 @@ func TestBatchMarksABoundedNumberOfIncarnations(t *testing.T) {
 	outcomes := h.machine.Execute(1, h.now, requests).Outcomes
 	requireEqual(t, "down host count", h.getView().CountDownHosts(), count-schema.MaxIncarnationsPerPoll)
 	requireEqual(t, "code of the last request", outcomes[4].Refusal.Code, schema.Overloaded)
+	requireBudgetPredicts(t, requests, outcomes)
 	h.machine.Execute(1, h.now, requests[4:])
 	requireEqual(t, "down host count", h.getView().CountDownHosts(), count)
 }

@@ -56,7 +56,7 @@ func (t *transaction) checkRSASigners(key *RSAKey) *schema.Refusal {
 	case len(holders) < int(key.Threshold):
 		return schema.Refuse(schema.Conflict, "%d members hold a share of RSA root %d, expected %d: the admins must deal again", len(holders), key.Issuer.Root, key.Threshold)
 	case t.rsaCertificateCount == MaxRSARequestsPerBatch:
-		return schema.Refuse(schema.Overloaded, "the batch already has %d RSA certificates", MaxRSARequestsPerBatch)
+		return t.refuseForBatchLimit("the batch already has %d RSA certificates", MaxRSARequestsPerBatch)
 	default:
 		return nil
 	}

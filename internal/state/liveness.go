@@ -46,7 +46,7 @@ func (t *transaction) checkSilenceVotes(request *VerifiedRequest, epoch uint64, 
 // planMarkIncarnationsDown needs no sequence number, since a mark is final and the poll covers no later incarnation.
 func (t *transaction) planMarkIncarnationsDown(request *VerifiedRequest, o *schema.MarkIncarnationsDown) (effect, *schema.Refusal) {
 	if t.markCount+o.Poll.Indexes.Len() > MaxMarksPerBatch {
-		return nil, schema.Refuse(schema.Overloaded, "the batch has already marked %d incarnations down", t.markCount)
+		return nil, t.refuseForBatchLimit("the batch has already marked %d incarnations down", t.markCount)
 	}
 	if refusal := t.checkSilenceVotes(request, o.Poll.Epoch, o.Poll.Digest(), o.Votes); refusal != nil {
 		return nil, refusal

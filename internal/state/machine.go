@@ -54,6 +54,8 @@ type Outcome struct {
 	Duplicate bool
 	// IsCostly reports that the refusal counts towards MaxCostlyRefusals.
 	IsCostly bool
+	// ExceedsBatchLimit reports that the request was refused because of those before it in the batch, and not by the state.
+	ExceedsBatchLimit bool
 	// EncodedCertificate is set for a new certificate entry. A replay may leave it zero.
 	EncodedCertificate
 }

@@ -114,6 +114,7 @@ func TestIssuerAndExtraNamesStayWithinTheGrantAndTheRoot(t *testing.T) {
 	if last := outcomes[MaxRSARequestsPerBatch].Refusal; outcomes[MaxRSARequestsPerBatch-1].Refusal != nil || last == nil || last.Code != schema.Overloaded {
 		t.Errorf("the refusal of the last request is %v, expected only that one to be Overloaded", last)
 	}
+	requireBudgetPredicts(t, h.verify(requests...), outcomes)
 	h.replaceRoot() // The new root's entry has Permitted.
 	h.requireModelAgrees()
 }

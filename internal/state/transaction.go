@@ -73,6 +73,8 @@ type requestScratch struct {
 	// applyLease is the effect of lease.
 	applyLease           effect
 	oldLeaves, newLeaves []nametrie.Leaf
+	// batchLimitRefusal is the last result of refuseForBatchLimit.
+	batchLimitRefusal *schema.Refusal
 }
 
 // A recordStore holds the records: an *overlay, or the *replayRecords of a Replayer.

@@ -32,12 +32,29 @@ type Pool struct {
 type poolEntry struct {
 	digest  schema.Hash
 	request []byte
+	// limited is the decoded request if it needs the consent of a Selector, and otherwise nil.
+	limited *schema.Request
 	// windows are those in which it waits. It waits in each sender's, so that a faulty member cannot
 	// delay another's request by sending it first. Once it is taken, only its source remains, if any.
 	windows []*window
 	isTaken bool
 	slot    uint64
 }
+
+// A Selector decides on a limited request whose turn has come in a lane of sender.
+type Selector func(sender schema.MemberID, request *schema.Request, isUrgent bool) Selection
+
+// A Selection is the result of a Selector.
+type Selection uint8
+
+const (
+	// Take adds the request to the batch.
+	Take Selection = iota
+	// Postpone leaves it at the front of its window. Those behind it may still be taken.
+	Postpone
+	// Discard removes it from that window.
+	Discard
+)
 
 type lane struct {
 	windows  []*window
@@ -47,13 +64,16 @@ type lane struct {
 type window struct {
 	sender schema.MemberID
 	queue  []*poolEntry
+	// postponed is empty except within TakeBatch.
+	postponed []*poolEntry
 	// cost covers the queue, and what was taken from it and has not executed.
 	cost int
 }
 
 // Add queues and retains a request, and reports whether it did. It does not if the request is already
-// proposed or in the sender's window, or if that window is full.
-func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, isUrgent bool) bool {
+// proposed or in the sender's window, or if that window is full. Unless limited is nil, it is the decoded
+// request, which TakeBatch passes to its Selector.
+func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, limited *schema.Request, isUrgent bool) bool {
 	selected, maxCost := &p.normal, MaxSenderCost
 	if isUrgent {
 		selected, maxCost = &p.urgent, maxUrgentCost
@@ -66,7 +86,8 @@ func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, i
 	if entry.isTaken || slices.Contains(entry.windows, w) {
 		return false
 	}
-	entry.request, entry.windows, w.queue = request, append(entry.windows, w), append(w.queue, entry)
+	entry.request, entry.limited = request, limited
+	entry.windows, w.queue = append(entry.windows, w), append(w.queue, entry)
 	w.cost += MeasureCost(len(request))
 	return true
 }
@@ -84,10 +105,10 @@ func (p *Pool) HasUrgent() bool {
 // TakeBatch removes requests within the limits, one from each sender in turn. Urgent requests go
 // first, and fill at most half of the batch. The others are grouped by sender, so that a proposal can
 // refer to them as ranges. Call AssignSlot next.
-func (p *Pool) TakeBatch(maxRequests, maxBytes int) [][]byte {
-	taken, usedBytes := p.urgent.takeEntries(nil, maxRequests/2, maxBytes/2)
+func (p *Pool) TakeBatch(maxRequests, maxBytes int, selectLimited Selector) [][]byte {
+	taken, usedBytes := p.takeEntries(&p.urgent, nil, maxRequests/2, maxBytes/2, selectLimited)
 	urgentCount := len(taken)
-	taken, _ = p.normal.takeEntries(taken, maxRequests, maxBytes-usedBytes)
+	taken, _ = p.takeEntries(&p.normal, taken, maxRequests, maxBytes-usedBytes, selectLimited)
 	slices.SortStableFunc(taken[urgentCount:], func(a, b *poolEntry) int { return cmp.Compare(a.windows[0].sender, b.windows[0].sender) })
 	p.proposed = append(p.proposed, taken...)
 	requests := make([][]byte, len(taken))
@@ -98,18 +119,18 @@ func (p *Pool) TakeBatch(maxRequests, maxBytes int) [][]byte {
 }
 
 // TakeFirst removes and returns the first waiting request that isSelected accepts, urgent ones first, or
-// returns nil. Call TakeBatch or AssignSlot next.
-func (p *Pool) TakeFirst(isSelected func(sender schema.MemberID, digest schema.Hash) bool) []byte {
+// returns nil. Limited is that of Add. Call TakeBatch or AssignSlot next.
+func (p *Pool) TakeFirst(isSelected func(sender schema.MemberID, digest schema.Hash) bool) (request []byte, limited *schema.Request) {
 	for _, w := range slices.Concat(p.urgent.windows, p.normal.windows) {
 		index := slices.IndexFunc(w.queue, func(entry *poolEntry) bool { return !entry.isTaken && isSelected(w.sender, entry.digest) })
 		if index >= 0 {
 			entry := w.queue[index]
 			w.queue = slices.Delete(w.queue, index, index+1)
 			entry.isTaken, entry.windows, p.proposed = true, append(entry.windows[:0], w), append(p.proposed, entry)
-			return entry.request
+			return entry.request, entry.limited
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // AssignSlot records the slot of the last batch.
@@ -171,12 +192,10 @@ func (l *lane) getWindow(sender schema.MemberID) *window {
 }
 
 // takeEntries appends to taken until it has maxCount entries, or those appended have maxBytes.
-func (l *lane) takeEntries(taken []*poolEntry, maxCount, maxBytes int) (_ []*poolEntry, usedBytes int) {
+func (p *Pool) takeEntries(l *lane, taken []*poolEntry, maxCount, maxBytes int, selectLimited Selector) (_ []*poolEntry, usedBytes int) {
 	for emptyCount := 0; emptyCount < len(l.windows) && len(taken) < maxCount; l.nextTurn = (l.nextTurn + 1) % len(l.windows) {
 		w := l.windows[l.nextTurn]
-		for len(w.queue) > 0 && w.queue[0].isTaken {
-			w.cost -= MeasureCost(len(w.popEntry().request))
-		}
+		p.skipUnselected(w, l == &p.urgent, selectLimited)
 		if len(w.queue) == 0 {
 			emptyCount++
 			continue
@@ -188,7 +207,45 @@ func (l *lane) takeEntries(taken []*poolEntry, maxCount, maxBytes int) (_ []*poo
 		entry.isTaken, entry.windows = true, append(entry.windows[:0], w)
 		taken, usedBytes, emptyCount = append(taken, entry), usedBytes+len(entry.request), 0
 	}
+	for _, w := range l.windows {
+		if len(w.postponed) > 0 {
+			w.queue, w.postponed = append(w.postponed, w.queue...), nil
+		}
+	}
 	return taken, usedBytes
+}
+
+// skipUnselected pops the entries of w before the first one that the batch may take.
+func (p *Pool) skipUnselected(w *window, isUrgent bool, selectLimited Selector) {
+	for len(w.queue) > 0 {
+		entry, selection := w.queue[0], Take
+		if entry.isTaken {
+			selection = Discard
+		} else if entry.limited != nil {
+			selection = selectLimited(w.sender, entry.limited, isUrgent)
+		}
+		switch selection {
+		case Take:
+			return
+		case Postpone:
+			w.postponed = append(w.postponed, w.popEntry())
+		case Discard:
+			p.discardFirst(w)
+		}
+	}
+}
+
+// discardFirst pops an entry of w, and forgets it unless it is taken or waits in another window.
+func (p *Pool) discardFirst(w *window) {
+	entry := w.popEntry()
+	w.cost -= MeasureCost(len(entry.request))
+	if entry.isTaken {
+		return
+	}
+	entry.windows = slices.DeleteFunc(entry.windows, func(other *window) bool { return other == w })
+	if len(entry.windows) == 0 {
+		delete(p.entries, entry.digest)
+	}
 }
 
 func (w *window) popEntry() *poolEntry {

@@ -11,19 +11,19 @@ import (
 )
 
 func addRequest(pool *Pool, sender schema.MemberID, request string, isUrgent bool) bool {
-	return pool.Add(sender, sha256.Sum256([]byte(request)), []byte(request), isUrgent)
+	return pool.Add(sender, sha256.Sum256([]byte(request)), []byte(request), nil, isUrgent)
 }
 
 // addBacklog adds count distinct requests, which all appear as "-" in a batch.
 func addBacklog(pool *Pool, sender schema.MemberID, count int) {
 	for i := range count {
-		pool.Add(sender, sha256.Sum256(fmt.Append(nil, i)), []byte("-"), false)
+		pool.Add(sender, sha256.Sum256(fmt.Append(nil, i)), []byte("-"), nil, false)
 	}
 }
 
 func expectBatch(t *testing.T, pool *Pool, maxRequests, maxBytes int, expected string) {
 	t.Helper()
-	if batch := string(slices.Concat(pool.TakeBatch(maxRequests, maxBytes)...)); batch != expected {
+	if batch := string(slices.Concat(pool.TakeBatch(maxRequests, maxBytes, nil)...)); batch != expected {
 		t.Errorf("batch is %q, expected %q", batch, expected)
 	}
 }
@@ -72,7 +72,7 @@ func TestPoolDoesNotDelayARequestBehindAnotherSendersCopy(t *testing.T) {
 func TestPoolCountsProposedRequestsAgainstTheirSender(t *testing.T) {
 	var pool Pool
 	addBacklog(&pool, 1, MaxSenderCost)
-	pool.TakeBatch(MaxSenderCost, 1<<20)
+	pool.TakeBatch(MaxSenderCost, 1<<20, nil)
 	pool.AssignSlot(1)
 	if addRequest(&pool, 1, "a", false) || !addRequest(&pool, 1, "u", true) {
 		t.Error("expected a full normal lane, and room in the urgent one")
@@ -99,5 +99,41 @@ func TestPoolOmitsTheRequestsOfACarriedOverBatch(t *testing.T) {
 	addBacklog(&pool, 1, 2*MaxSenderCost)
 	if pool.Len() != MaxSenderCost {
 		t.Errorf("the sender's window holds %d requests, expected %d", pool.Len(), MaxSenderCost)
+	}
+}
+
+func TestPoolKeepsPostponedRequestsInOrderAndForgetsDiscardedOnes(t *testing.T) {
+	var pool Pool
+	addLimited := func(sender schema.MemberID, request string) {
+		pool.Add(sender, sha256.Sum256([]byte(request)), []byte(request), new(schema.Request), false)
+	}
+	takeBatch := func() string {
+		freeCount := 2
+		batch := pool.TakeBatch(100, 100, func(sender schema.MemberID, _ *schema.Request, _ bool) Selection {
+			switch {
+			case sender == 3:
+				return Discard
+			case freeCount == 0:
+				return Postpone
+			}
+			freeCount--
+			return Take
+		})
+		return string(slices.Concat(batch...))
+	}
+	for _, request := range []string{"A", "B", "C", "D"} {
+		addLimited(1, request)
+	}
+	addRequest(&pool, 1, "e", false)
+	addLimited(2, "F")
+	addLimited(3, "D")
+	addLimited(3, "G")
+	for _, expected := range []string{"AeF", "BC", "D"} {
+		if batch := takeBatch(); batch != expected {
+			t.Errorf("batch is %q, expected %q", batch, expected)
+		}
+	}
+	if pool.Len() != 0 {
+		t.Errorf("pool holds %d requests, expected 0", pool.Len())
 	}
 }

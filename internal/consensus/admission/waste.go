@@ -31,6 +31,9 @@ const (
 	costlyInterval, costlyBurst = 50 * time.Millisecond, 64
 	// leaderCostlyBurst also covers, for each member, what the batches in flight examine before it is charged.
 	leaderCostlyBurst = 32 * costlyBurst
+	// WatchedCostlyInterval is the least time between the wasted costly requests that a correct member forwards for one origin,
+	// after a short burst. The leader charges each twice at most, so five faulty origins use half of that member's allowance.
+	WatchedCostlyInterval = 20 * costlyInterval
 )
 
 // MeasureCost returns the cost of a request in units of about one signature check.

@@ -178,6 +178,9 @@ func (f *Frontend) admitSubmission(s *submission, refusal, servingRefusal *schem
 		refusal = servingRefusal
 	}
 	if refusal == nil {
+		refusal = f.checkCostlyAuthor(s)
+	}
+	if refusal == nil {
 		refusal = f.chargeAuthor(s)
 	}
 	s.admitted = refusal == nil
@@ -189,6 +192,15 @@ func (f *Frontend) admitSubmission(s *submission, refusal, servingRefusal *schem
 	default:
 		f.queueSubmission(s)
 	}
+}
+
+// checkCostlyAuthor refuses a client's costly request by another member. The leader would charge its refusal to this
+// replica, and then drop the costly requests that this replica times.
+func (f *Frontend) checkCostlyAuthor(s *submission) *schema.Refusal {
+	if s.waiters[0].client == nil || !state.MayBeCostly(s.Verified.Request) || s.Verified.Author == schema.PublicKeyOf(f.Keys.Signing) {
+		return nil
+	}
+	return schema.Refuse(schema.Unauthorized, "only the replica with key %s takes its operation %T", s.Verified.Author, s.Verified.Operation)
 }
 
 // queueSubmission moves a submission whose order is set to its queue, unless it is no longer needed.

@@ -81,7 +81,7 @@ func (f *Frontend) listOverdue(submissions []*submission) (overdue []*submission
 	return overdue
 }
 
-// ObserveDecision stops timing the requests of batch, whatever their outcome.
+// ObserveDecision stops timing the requests of batch, unless ObserveExecution finds that its leader has arranged a refusal.
 func (f *Frontend) ObserveDecision(batch *ordering.Batch) {
 	now := f.Scheduler.Now()
 	for _, digest := range batch.Digests {

@@ -152,6 +152,8 @@ func (f *Frontend) ObserveExecution(batch *ledger.Batch, digests []schema.Hash) 
 			continue
 		}
 		switch outcome := batch.Outcomes[j]; {
+		case outcome.ExceedsBatchLimit: // The leader is at fault, so RetryOverdue or ForwardAgain sends it again.
+			s.timing = timing{}
 		case outcome.Refusal != nil:
 			f.finishSubmission(s, &protocol.Refused{Refusal: *outcome.Refusal})
 		case s.isAbandoned(): // Nobody needs its signature.

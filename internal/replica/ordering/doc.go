@@ -8,4 +8,5 @@
 //   - At most one job appends to the ledger, and its batches are reported only once they are durable.
 //   - A sender's invalid request delays the verification of no other sender's.
 //   - Each member pays for the waste that it sends, and a correct leader stays within what its backups allow.
+//   - A correct leader exceeds no limit of a batch, and drops no request that a correct member times.
 package ordering

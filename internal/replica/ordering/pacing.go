@@ -24,7 +24,7 @@ type executedSlot struct {
 }
 
 // isExecutable reports whether this member expects a proposal of the request to add an entry. Sender is charged
-// for a costly check that fails, and gets none beyond its allowance. It is zero if no peer has caused the check.
+// for a costly check that fails, once for each request, and gets none beyond its allowance. It is zero if no peer has caused the check.
 func (p *Proposer) isExecutable(sender schema.MemberID, r *Request, expiryMargin time.Duration) bool {
 	view, now := p.Executor.GetView(), p.Scheduler.Now()
 	if r.Verified.Expiry < view.Seal().Age+min(now-p.executedAt, view.Parameters().MaxAgeStep())+expiryMargin {
@@ -36,7 +36,7 @@ func (p *Proposer) isExecutable(sender schema.MemberID, r *Request, expiryMargin
 			return false
 		}
 		refusal := view.Check(&r.Verified)
-		if isCostly && refusal != nil {
+		if isCostly && refusal != nil && !r.isCharged {
 			p.waste.ChargeCostlySender(now, sender)
 		}
 		r.checkedForSlot, r.isExecutable = nextSlot, refusal == nil && !p.Executor.IsLogged(r) && !p.isRecentlyExecuted(r.Digest)
@@ -49,10 +49,14 @@ func (p *Proposer) isTimed(r *Request) bool { return p.isExecutable(0, r, timing
 
 // getGracePeriod returns how long a correct leader may hold the request.
 func (p *Proposer) getGracePeriod(r *Request) time.Duration {
-	if p.isTimed(r) {
+	switch {
+	case r.getLimited() != nil:
+		return limitedGracePeriod
+	case p.isTimed(r):
 		return 0
+	default:
+		return 2 * admission.MaxHoldDuration
 	}
-	return 2 * admission.MaxHoldDuration
 }
 
 func (p *Proposer) isRecentlyExecuted(digest schema.Hash) bool {
@@ -61,28 +65,31 @@ func (p *Proposer) isRecentlyExecuted(digest schema.Hash) bool {
 
 // takeBatch returns false if this leader must hold its pool, since it is paced.
 func (p *Proposer) takeBatch() (requests [][]byte, isDue bool) {
-	now := p.Scheduler.Now()
+	now, budget := p.Scheduler.Now(), new(state.BatchBudget)
 	if !p.seals.IsPaced(now) || now >= p.lastActivity+admission.MaxHoldDuration {
-		return p.pool.TakeBatch(maxBatchRequests, maxBatchBytes), true
+		return p.pool.TakeBatch(maxBatchRequests, maxBatchBytes, p.newSelector(budget)), true
 	}
-	first := p.pool.TakeFirst(p.examinePooled)
+	first, limited := p.pool.TakeFirst(p.examinePooled)
 	if first == nil {
 		return nil, p.isEndpointUpdateDue()
 	}
-	return append([][]byte{first}, p.pool.TakeBatch(maxBatchRequests-1, maxBatchBytes-len(first))...), true
+	if limited != nil {
+		budget.Reserve(limited) // An empty batch has room for any request.
+	}
+	return append([][]byte{first}, p.pool.TakeBatch(maxBatchRequests-1, maxBatchBytes-len(first), p.newSelector(budget))...), true
 }
 
 // examinePooled reports whether the request with digest is executable. Otherwise it charges sender now, so that
 // holding delays no throttle, unless the request's author has seen a later log.
 func (p *Proposer) examinePooled(sender schema.MemberID, digest schema.Hash) bool {
 	r := p.Executor.findVerified(digest)
-	if r == nil {
+	if r == nil || schema.SequenceLogSize(r.Verified.Sequence) > p.Executor.GetSize() {
 		return false
 	}
 	if p.isExecutable(sender, r, proposalExpiryMargin) {
 		return true
 	}
-	if !r.isCharged && sender != p.Peers.GetSelf() && schema.SequenceLogSize(r.Verified.Sequence) <= p.Executor.GetSize() {
+	if !r.isCharged && sender != p.Peers.GetSelf() {
 		r.isCharged = true
 		p.waste.ChargeSender(p.Scheduler.Now(), sender, len(r.Encoded))
 	}

@@ -80,7 +80,7 @@ type Proposer struct {
 
 	// watched is undecided and sorted by startsAt. decidedWatched awaits execution, in slot order.
 	watched, decidedWatched []*watchedRequest
-	wastePaidAt             map[schema.MemberID]time.Duration
+	wastePaidAt             map[wasteAccount]time.Duration
 	isComplaining           bool
 	// Until bundleDelayEnd, the leader's deadline covers its wait for the acknowledgements of this member's last bundle.
 	bundleDelayEnd time.Duration
@@ -210,7 +210,7 @@ func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) 
 		return false
 	}
 	// Every member forwards a watched request, and some copies arrive after it has executed.
-	isAdded := (r.isUnlogged || !p.Executor.IsLogged(r)) && p.pool.Add(sender, r.Digest, r.Encoded, isUrgent)
+	isAdded := (r.isUnlogged || !p.Executor.IsLogged(r)) && p.pool.Add(sender, r.Digest, r.Encoded, r.getLimited(), isUrgent)
 	if isAdded && p.Executor.isValidRenewal(r) {
 		p.nextProposal = 0
 	}

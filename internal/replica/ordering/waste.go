@@ -114,7 +114,9 @@ func (p *Proposer) chargeWastedRequests(batch *Batch, outcomes []state.Outcome) 
 	}
 	switch memberCount := len(p.GetChain().Latest().Members); {
 	case batch.proposer != p.term.leader:
-	case len(digests) < wastedCount: // copies of a stale request could use up its author's state.MaxCostlyRefusals
+	case slices.ContainsFunc(outcomes, func(outcome state.Outcome) bool { return outcome.ExceedsBatchLimit }):
+		p.ReportLeaderFault(batch.proposer, "it exceeds a limit of a batch")
+	case len(digests) < wastedCount:
 		p.ReportLeaderFault(batch.proposer, "it repeats a request within a batch")
 	case p.waste.ChargeLeader(now, waste, memberCount) || p.waste.ChargeCostlyLeader(now, costlyCount, memberCount):
 		p.ReportLeaderFault(batch.proposer, "it proposes too many requests that add no entry")

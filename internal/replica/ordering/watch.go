@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/consensus/leadermonitor"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -29,12 +30,22 @@ type watchedRequest struct {
 	origin schema.MemberID
 	// originSlot is the Slot of the origin's Watch.
 	originSlot uint64
-	// It is forwarded and timed from startsAt.
+	// It is forwarded and timed from startsAt, which may be queuedStart.
 	startsAt, sentAt time.Duration
 	// isProposed is set once this member has prepared it in the current term.
 	isProposed bool
 	// slot is set once it is decided.
 	slot uint64
+}
+
+// A wasteAccount pays for an origin's watched requests that add no entry. The leader allows far fewer costly ones than others.
+type wasteAccount struct {
+	origin   schema.MemberID
+	isCostly bool
+}
+
+func (w *watchedRequest) getWasteAccount() wasteAccount {
+	return wasteAccount{w.origin, state.MayBeCostly(w.Verified.Request)}
 }
 
 // GetDeadline returns the time within which the leader must have a request decided.
@@ -58,7 +69,8 @@ func (p *Proposer) watchRequest(origin schema.MemberID, originSlot uint64, added
 	if p.Executor.refusals.mayBeRefusedAfter(added, originSlot) {
 		return false
 	}
-	originCount, startsAt := 0, max(p.Scheduler.Now(), p.wastePaidAt[origin]-watchWasteBurst)
+	candidate := &watchedRequest{Request: added, origin: origin, originSlot: originSlot}
+	originCount, startsAt := 0, p.computeStart(candidate)
 	for _, watched := range p.watched {
 		// A deferred origin must not delay another's request by sending it first.
 		if watched.Verified.ID == added.Verified.ID && watched.startsAt <= startsAt {
@@ -71,22 +83,34 @@ func (p *Proposer) watchRequest(origin schema.MemberID, originSlot uint64, added
 	if originCount >= peermsg.MaxWatchedPerPeer || !p.isExecutable(origin, added, timingExpiryMargin) {
 		return false
 	}
-	watched := &watchedRequest{Request: added, origin: origin, originSlot: originSlot, startsAt: startsAt}
+	candidate.startsAt = startsAt
 	index := sort.Search(len(p.watched), func(i int) bool { return p.watched[i].startsAt > startsAt })
-	p.watched = slices.Insert(p.watched, index, watched)
-	p.forwardWatched(watched) // the origin may have left out the leader
+	p.watched = slices.Insert(p.watched, index, candidate)
+	p.forwardWatched(candidate) // the origin may have left out the leader
 	return true
+}
+
+// computeStart returns the time from which this member may forward w.
+func (p *Proposer) computeStart(w *watchedRequest) time.Duration {
+	if p.mustQueue(w) {
+		return queuedStart
+	}
+	return max(p.Scheduler.Now(), p.wastePaidAt[w.getWasteAccount()]-watchWasteBurst)
 }
 
 // chargeOriginOfWaste takes a watched request that is executed or no longer executable.
 func (p *Proposer) chargeOriginOfWaste(ended *watchedRequest) {
-	if !p.Executor.IsLogged(ended.Request) {
-		if p.wastePaidAt == nil {
-			p.wastePaidAt = map[schema.MemberID]time.Duration{}
-		}
-		cost := time.Duration(admission.MeasureCost(len(ended.Encoded))) * watchWasteInterval
-		p.wastePaidAt[ended.origin] = max(p.wastePaidAt[ended.origin], p.Scheduler.Now()) + cost
+	if ended.startsAt == queuedStart || p.Executor.IsLogged(ended.Request) {
+		return
 	}
+	if p.wastePaidAt == nil {
+		p.wastePaidAt = map[wasteAccount]time.Duration{}
+	}
+	account, cost := ended.getWasteAccount(), time.Duration(admission.MeasureCost(len(ended.Encoded)))*watchWasteInterval
+	if account.isCostly {
+		cost = admission.WatchedCostlyInterval
+	}
+	p.wastePaidAt[account] = max(p.wastePaidAt[account], p.Scheduler.Now()) + cost
 }
 
 // ObserveExecution forgets the requests of the slots up to lastSlot.
@@ -100,6 +124,7 @@ func (p *Proposer) ObserveExecution(lastSlot uint64) {
 		p.chargeOriginOfWaste(p.decidedWatched[0])
 		p.decidedWatched = slices.Delete(p.decidedWatched, 0, 1)
 	}
+	p.startQueued()
 }
 
 // forwardWatched defers its message, which is a duplicate unless the origin is faulty or cut off.
@@ -148,7 +173,7 @@ func (p *Proposer) measureUnproposed() time.Duration {
 	return 0
 }
 
-// ObserveDecision stops timing the requests of a batch, whatever their outcome.
+// ObserveDecision stops timing the requests of a batch. A leader that has arranged a refusal gets a complaint at its execution.
 func (p *Proposer) ObserveDecision(batch *Batch) {
 	p.monitor.ObserveDecision(p.Scheduler.Now(), batch.Slot)
 	p.excludeFromPool(batch)
@@ -200,6 +225,7 @@ func (p *Proposer) monitorLeader() {
 		p.monitor.RestartTimers(now)
 	}
 	p.monitor.Tick(conditions)
+	p.startQueued()
 	for _, watched := range p.watched {
 		if p.IsResendDue(watched.sentAt) {
 			p.forwardWatched(watched)
