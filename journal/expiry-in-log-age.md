@@ -34,8 +34,8 @@ random and suffers failed replays, and requires identical entries.
 
 A revoked serial number leaves the CRL only when both age and wall time have passed its expiry. With
 wall time alone, a jump of a year would empty the list, and the return would make those certificates
-valid again. For the same reason a certificate stays revocable by age. One gap remains: a certificate
-issued during the jump is dated a year ahead, and is revocable for only one lifetime of age.
+valid again. From state version 5 a certificate stays revocable by the same rule, and a
+[correction](clock-corrections.md) restores what a lasting error has expired.
 
 Revocation records change only in a batch that logs a CRL. Coalescing over a second or so would save
 signatures, but then the current CRL could not be derived from the current state.

@@ -85,5 +85,5 @@ No answer was staler than 4.896 s with its TTL.
 
 ## Open
 
-- A revoked certificate leaves the CRL once a wrong, later clock has passed its end, and does not return when that is corrected. The checker allows this.
+- A revoked certificate left the CRL once a wrong, later clock had passed its end, and the checker allowed it. [State version 5 fixes that](clock-corrections.md).
 - The recorder has no ACME client, no blocking query and no pod. Its hosts share one source address, and no partition affects agents or datagrams.

@@ -86,7 +86,11 @@ func TestStateSizeIsFlatUnderChurn(t *testing.T) {
 	h := newServingHarness(t)
 	h.accept(h.signMaxAbsence(day))
 	h.skipAge(retiredKeyRetention + 3*day)
-	recordCount, endpointCount := h.getView().records.Len(), h.getView().names.Len()
+	// The ring has a fixed capacity, at which TestStateLevelsOffUnderChurn measures it.
+	countRecords := func() int {
+		return h.getView().records.Len() - h.countRecordsOfKinds(kindForgottenHead, kindForgottenPage)
+	}
+	recordCount, endpointCount := countRecords(), h.getView().names.Len()
 	for round := range 3 {
 		makeLabel := func(prefix string) string { return fmt.Sprint(prefix, "-", round) }
 		revoked, absent := makeLabel("revoked"), makeLabel("absent")
@@ -105,7 +109,7 @@ func TestStateSizeIsFlatUnderChurn(t *testing.T) {
 			h.signAsAdmins(&schema.RevokeCertificate{Name: makeName(makeLabel("b")), Index: index}),
 			h.signAsAdmins(&schema.RevokeInstance{Name: makeName(makeLabel("c"))}), h.signAsAdmins(&schema.RevokeInstance{Name: makeName(makeLabel("e"))}))
 		h.skipAge(retiredKeyRetention + 3*day)
-		requireEqual(t, "record count", h.getView().records.Len(), recordCount)
+		requireEqual(t, "record count", countRecords(), recordCount)
 		requireEqual(t, "endpoint count", h.getView().names.Len(), endpointCount)
 	}
 }

@@ -141,6 +141,9 @@ func (g *churnGenerator) measureSizes() map[string]int {
 		"keys by host": x.ownedKeys.elements.length, "keys by service": x.services.keys.elements.length,
 	}
 	for key, value := range g.getView().records.All() {
+		if recordKind(key[0]) == kindForgottenHead { // the ring's newest page
+			key[0] = byte(kindForgottenPage)
+		}
 		sizes[fmt.Sprint("records of kind ", key[0])]++
 		sizes[fmt.Sprint("bytes of kind ", key[0])] += len(value)
 	}
@@ -152,6 +155,9 @@ func TestStateLevelsOffUnderChurn(t *testing.T) {
 	const lifetime = 20 * time.Minute
 	g := newChurnGenerator(t, churnShape{hostCount: 200, instanceCount: 2000, serviceCount: 80, startsPerSecond: 5, lifetime: lifetime})
 	g.runFor(schema.MaxValidity + lifetime) // a tombstone lasts for the longer of the two
+	for g.countRecords(kindForgottenPage) < forgottenPageCount {
+		g.runFor(5 * time.Minute)
+	}
 	level := g.measureSizes()
 	g.runFor(schema.MaxValidity)
 	for name, size := range g.measureSizes() {

@@ -71,6 +71,8 @@ func (t *transaction) expireRecord(key trie.Key, value []byte) {
 		t.expireHost(record)
 	case kindPrincipal, kindToken:
 		t.expireKeyRecord(key)
+	case kindCertificatePage:
+		t.expirePage(key, decodeRecord[certificatePage](value))
 	default:
 		t.records.Delete(key)
 	}
@@ -84,11 +86,15 @@ func (t *transaction) expireInstance(record *instance) {
 		t.dropRegistrations(record, nil, func(lease registrationLease) bool { return lease.End < t.seal.Age })
 		t.storeInstance(record)
 	case record.Host != "":
+		t.retainLapsedCertificates(record)
 		t.endLease(record)
 	case record.Revoked && t.isEnrolled(record.LastHost):
 		record.TombstoneEnd = t.seal.Age + enrolmentCheckInterval
 		t.storeInstance(record)
 	default:
+		if t.rules.SurvivesClockCorrections {
+			t.pageUnexpiredCertificates(record)
+		}
 		t.records.Delete(record.key)
 	}
 }

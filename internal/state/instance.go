@@ -102,7 +102,7 @@ func (i *instance) getDeadline() time.Duration {
 type issuedCertificate struct {
 	Index    int64
 	NotAfter schema.Timestamp
-	// EndAge is the log age by which the certificate has expired, whatever the clocks have done.
+	// EndAge is the log age at which the certificate's lifetime has passed. In a page, postponeExpiry may have raised it.
 	EndAge time.Duration
 }
 
@@ -236,7 +236,7 @@ func (t *transaction) recordInstanceRequest(request *VerifiedRequest, target *in
 }
 
 func (t *transaction) addCertificate(target *instance, certificate issuedCertificate) {
-	target.Certificates = slices.DeleteFunc(target.Certificates, func(c issuedCertificate) bool { return c.EndAge < t.seal.Age })
+	target.Certificates = slices.DeleteFunc(target.Certificates, t.forgetIfExpired)
 	if len(target.Certificates) == certificatesPerPage {
 		movedCount := certificatesPerPage - unchargedCertificates // exceedsUnchargedCertificates reads no page
 		if !t.rules.BoundsCertificatesPerHost {

@@ -33,7 +33,7 @@ func (t *transaction) findMoveMark(target *instance, author *host) int64 {
 // A holder that has released target and leased it again may still use a certificate of the earlier lease.
 func (t *transaction) evictHolder(target *instance) {
 	for _, certificate := range t.listCertificates(target) {
-		if target.belongsToLease(certificate) || t.rules.MoveRevokesReleasedCertificates && certificate.EndAge >= t.seal.Age {
+		if target.belongsToLease(certificate) || t.rules.MoveRevokesReleasedCertificates {
 			t.revokeCertificate(certificate)
 		}
 	}

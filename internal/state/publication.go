@@ -37,7 +37,7 @@ type PublishedList struct {
 func (l *PublishedList) JoinTBS() []byte { return bytes.Join(l.Segments, nil) }
 
 // Publication returns the latest Publication, or nil until the authority is published. It is also nil from a recovery
-// until the next batch, and during the replacement of the root.
+// until the next batch, during the replacement of the root, and while a correction of the clocks leaves no complete CRL.
 func (v *View) Publication() *Publication { return v.publication }
 
 // derivePublication returns the Publication whose first CRL has index and the validity of issuance.
@@ -77,6 +77,9 @@ func (o *origin) derivePublication(index int64, issuance schema.Issuance, roots 
 func (t *transaction) appendPublication() {
 	revocations := &blockBuilder{records: t.records, age: t.seal.Age, time: t.makeIssuance().NotBefore}
 	revocations.updateBlocks(cmp.Or(t.publication, new(Publication)).blocks, t.revokedIndexes)
+	for _, certificate := range revocations.deleted {
+		t.forgetCertificate(certificate)
+	}
 	publication, err := t.base.origin.derivePublication(t.getNextIndex(), t.makeIssuance(), t.cluster.getRoots(), revocations)
 	if err != nil {
 		panic(fmt.Sprintf("state: encode a CRL with the time and index of a batch: %v", err))

@@ -45,6 +45,12 @@ const (
 	kindBlockStack    recordKind = 38
 )
 
+// The kinds of state version 5.
+const (
+	kindForgottenHead recordKind = 48
+	kindForgottenPage recordKind = 49
+)
+
 // newRecord returns an empty record of a kind, or nil for an unknown kind.
 func newRecord(kind recordKind) wire.Message {
 	switch kind {
@@ -86,6 +92,10 @@ func newRecord(kind recordKind) wire.Message {
 		return new(queuedUpdate)
 	case kindIndexBlock:
 		return new(indexBlock)
+	case kindForgottenHead:
+		return new(forgottenHead)
+	case kindForgottenPage:
+		return new(forgottenPage)
 	default:
 		return nil
 	}

@@ -89,9 +89,10 @@ const openPageFlag = 1 << 63
 // addToOpenPage adds a released certificate to the page of those of the host that expire at about the same age.
 // A full page moves to an unused key.
 func (t *transaction) addToOpenPage(hostKey trie.Key, service string, certificate issuedCertificate) {
-	if certificate.EndAge < t.seal.Age {
+	if t.forgetIfExpired(certificate) {
 		return
 	}
+	certificate = t.postponeExpiry(certificate)
 	key := makePageKey(hostKey, openPageFlag|uint64(roundUpExpiry(t.seal.Age, certificate.EndAge)))
 	page, found := loadRecord[certificatePage](t.records, key)
 	page.Certificates = append(page.Certificates, certificate)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -24,6 +25,14 @@ const recordPartBits = 5
 
 func selectKindsFrom(records trie.Trie, first recordKind) trie.Trie {
 	return records.Subtree(trie.NewPrefix(trie.Key{byte(first)}, recordPartBits))
+}
+
+// selectInstancePart returns the records of kindInstance and of every higher kind.
+func selectInstancePart(records trie.Trie) (part trie.Trie) {
+	for first := int(kindInstance); first <= math.MaxUint8; first += 1 << (8 - recordPartBits) {
+		part = part.Append(selectKindsFrom(records, recordKind(first)))
+	}
+	return part
 }
 
 func getRecordPart(key *trie.Key) int {
@@ -159,7 +168,7 @@ func (m *Machine) NewReplayer() *Replayer {
 		records: replayRecords{overlay: overlay{base: trie.Reader{Trie: records}}},
 		parts: [...]*trie.Editor{
 			partHosts:     selectKindsFrom(records, 0).Edit(),
-			partInstances: selectKindsFrom(records, kindInstance).Append(selectKindsFrom(records, kindIncarnation)).Edit(),
+			partInstances: selectInstancePart(records).Edit(),
 			partEndpoints: m.view.names.Edit(),
 		},
 	}

@@ -20,12 +20,12 @@ func (r *revocation) Wire(c *wire.Codec) {
 	r.Time.Wire(c)
 }
 
-// loadRevocationTarget returns an instance that exists and that scope covers. A revocation ignores
+// loadRevocationTarget returns an instance that scope covers, and that has a record or pages. A revocation ignores
 // the instance's sequence number, or a host could escape it by sending requests.
 func (t *transaction) loadRevocationTarget(scope scope, name schema.InstanceName) (*instance, *schema.Refusal) {
 	target, found := loadInstance(t.records, name)
 	refusal := scope.checkPatterns(name.Service)
-	if refusal == nil && !found {
+	if refusal == nil && !found && (!t.rules.SurvivesClockCorrections || len(t.listCertificatePages(target.key)) == 0) {
 		refusal = schema.Refuse(schema.NotFound, "instance %s does not exist", name)
 	}
 	return target, refusal
@@ -125,11 +125,14 @@ func (t *transaction) listReleasedCertificates(record *host, scope scope) (certi
 	isOwnAndValid := func(certificate issuedCertificate) bool {
 		_, isRevoked := t.records.Get(kindRevocation.orderedKey(certificate.Index))
 		// The latest enrolment or revocation has set RevocationSequence.
-		return certificate.Index >= schema.SequenceLogSize(record.RevocationSequence) && certificate.EndAge >= t.seal.Age && !isRevoked
+		return certificate.Index >= schema.SequenceLogSize(record.RevocationSequence) && !t.hasExpired(certificate) && !isRevoked
 	}
 	for _, page := range t.listCertificatePages(record.recordKey) {
 		for position, certificate := range page.Certificates {
-			if t.rules.SharesReleasedPages && certificate.EndAge < t.seal.Age { // its page lasts as long as the others
+			if t.rules.SharesReleasedPages && t.hasExpired(certificate) { // its page lasts as long as the others
+				if t.rules.SurvivesClockCorrections { // The CRL omits it, unless a correction makes it valid again.
+					certificates = append(certificates, certificate)
+				}
 				continue
 			}
 			service := page.getService(position)
@@ -179,9 +182,9 @@ func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 }
 
 // publishRevocationList appends a CRL entry if one is due. Revocation records change only in a
-// batch that does so, which is why the latest CRL can be derived from any later state.
+// batch that does so or while there is no CRL, which is why the latest CRL can be derived from any later state.
 func (t *transaction) publishRevocationList() {
-	if t.cluster.Membership.Authority == nil || t.cluster.getRoots().isReplacing() || !t.isRevocationListDue() {
+	if t.cluster.Membership.Authority == nil || t.cluster.getRoots().isReplacing() || !t.isRevocationListDue() || !t.resumeRevocationLists() {
 		return
 	}
 	t.appendPublication()

@@ -35,6 +35,8 @@ type blockBuilder struct {
 	blocks []*revocationBlock
 	// newByteCount counts the encoded bytes that no earlier block has.
 	newByteCount int
+	// deleted has the certificates of the expired records.
+	deleted []issuedCertificate
 }
 
 // updateBlocks deletes the expired records, and lists the others. Previous has all records but those of addedIndexes.
@@ -67,21 +69,22 @@ func (b *blockBuilder) updateBlocks(previous []*revocationBlock, addedIndexes []
 // encodeRange adds the blocks of the records from the index start up to end.
 func (b *blockBuilder) encodeRange(start, end int64) {
 	var kept []revocation
-	var expired []int64
+	var expired []issuedCertificate
 	for _, value := range b.records.ScanFrom(kindRevocation.prefix(), kindRevocation.orderedKey(start)) {
 		record := decodeRecord[revocation](value)
 		if record.Index >= end {
 			break
 		}
 		if record.EndAge < b.age && record.NotAfter < b.time {
-			expired = append(expired, record.Index)
+			expired = append(expired, record.issuedCertificate)
 		} else {
 			kept = append(kept, *record)
 		}
 	}
-	for _, index := range expired {
-		b.records.Delete(kindRevocation.orderedKey(index))
+	for _, certificate := range expired {
+		b.records.Delete(kindRevocation.orderedKey(certificate.Index))
 	}
+	b.deleted = append(b.deleted, expired...)
 	for blockCount := (len(kept) + maxBlockEntryCount - 1) / maxBlockEntryCount; blockCount > 0; blockCount-- {
 		count := len(kept) / blockCount
 		b.addBlock(kept[:count])

@@ -71,12 +71,14 @@ func (t *transaction) replaceRoot() {
 	}
 }
 
-// finishReplacement empties the CRL, all of whose certificates have a retired issuer.
+// finishReplacement empties the CRL and the ring of forgotten certificates, all of whose certificates have a retired issuer.
 func (t *transaction) finishReplacement(root *schema.Root) {
 	root.Status = schema.RootActive
 	var keys []trie.Key
-	for key := range t.records.Scan(kindRevocation.prefix()) {
-		keys = append(keys, key)
+	for _, kind := range []recordKind{kindRevocation, kindForgottenHead, kindForgottenPage} {
+		for key := range t.records.Scan(kind.prefix()) {
+			keys = append(keys, key)
+		}
 	}
 	for _, key := range keys {
 		t.records.Delete(key)

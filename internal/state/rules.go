@@ -116,6 +116,9 @@ type Rules struct {
 	MoveRevokesReleasedCertificates bool `since:"5"`
 	// A certificate or a JWT lasts at least Parameters.ComputeMinLifetime, and no grant may allow less.
 	HasMinLifetime bool `since:"5"`
+	// A certificate stays revocable until both the age and the time have passed it, and a correction of the clocks revokes
+	// those that the wrong time had passed.
+	SurvivesClockCorrections bool `since:"5"`
 
 	// State version 5: grants and roots.
 

@@ -43,6 +43,8 @@ type transaction struct {
 	publication        *Publication
 	// revokedIndexes are those of the revocation records that the batch has added.
 	revokedIndexes []int64
+	// forgotten has the certificates that the batch has yet to add to the ring.
+	forgotten []forgottenCertificate
 	// terms are those of the next certificate entry. The effect of its request sets them.
 	terms schema.CertificateTerms
 	// issuance is the validity period of that certificate.
@@ -114,9 +116,11 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	t.appendRootIfDue()
 	t.advanceRootRotation()
 	t.advanceRSARoots()
+	t.undoEarlyExpiries()
 	if !t.cluster.Loss.IsOpen || t.revocationsChanged { // a scheduled CRL waits for an unused number
 		t.publishRevocationList()
 	}
+	t.storeForgottenCertificates()
 	t.storeSingletons()
 }
 

@@ -194,7 +194,7 @@ func (c *checker) checkDeliveredList(o *observation, list *x509.RevocationList, 
 	var err error
 	for serial, certificate := range certificates {
 		revocation := certificate.revocation
-		if revocation == nil || revocation.index == 0 || revocation.index > number || c.hasExpired(certificate, o, list) {
+		if revocation == nil || revocation.index == 0 || revocation.index > number || certificate.notAfter.Before(list.ThisUpdate) {
 			continue
 		}
 		if !slices.ContainsFunc(list.RevokedCertificateEntries, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Int64() == serial }) {

@@ -159,6 +159,9 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 	}
 	if m.stateVersion > 1 {
 		m.revocationListIndex = max(m.revocationListIndex, s.revocationListIndex)
+		if s.withdrawsList() && m.revocationListIndex > 0 {
+			m.revocationListIndex = s.size - 1
+		}
 	}
 	m.applyLapses(s.seal.age)
 	m.updateQueuedEndpoints(s.size - 1)

@@ -39,10 +39,21 @@ func (c *checker) listCertificates() map[int64]recordedCertificate {
 	return certificates
 }
 
-// hasExpired reports whether the replicas' time has passed the end of certificate before list, which o has received. Their clocks may since have been set back.
-func (c *checker) hasExpired(certificate recordedCertificate, o *observation, list *x509.RevocationList) bool {
-	return certificate.notAfter.Before(list.ThisUpdate) || slices.ContainsFunc(c.observations[KindClock], func(clock *observation) bool {
-		return clock.End < o.End && certificate.notAfter.Before(time.UnixMicro(int64(clock.End.Add(clock.Offset))))
+// listCorrections returns the slots of the final log that set the time back.
+func (c *checker) listCorrections() (corrections []slot) {
+	for s, err := range decodeSlots(c.Log) {
+		if err == nil && s.correctedTime != 0 {
+			corrections = append(corrections, s)
+		}
+	}
+	return corrections
+}
+
+// isRevokedBy reports whether one of corrections, before list, has made the certificate with serial valid again. The cluster then revokes it.
+func (r recordedCertificate) isRevokedBy(corrections []slot, serial int64, list *x509.RevocationList) bool {
+	return slices.ContainsFunc(corrections, func(s slot) bool {
+		start := s.entries[0].index
+		return serial < start && start <= list.Number.Int64() && r.notAfter.UnixMilli() < s.correctedTime
 	})
 }
 
@@ -58,7 +69,7 @@ func (c *checker) checkLostSerials(o *observation, list *x509.RevocationList, is
 
 // checkRevocationLists runs after checkWrites, which finds the revocations that a signed loss has dropped.
 func (c *checker) checkRevocationLists() {
-	certificates := c.listCertificates()
+	certificates, corrections := c.listCertificates(), c.listCorrections()
 	for _, o := range c.observations[KindCRL] {
 		if o.Error != "" {
 			continue
@@ -74,7 +85,7 @@ func (c *checker) checkRevocationLists() {
 			for _, listed := range list.RevokedCertificateEntries {
 				isListed[listed.SerialNumber.Int64()] = true
 			}
-			c.checkListedSerials(o, list, isListed, certificates)
+			c.checkListedSerials(o, list, isListed, certificates, corrections)
 			if o.loss == nil {
 				c.checkLostSerials(o, list, isListed, certificates)
 			}
@@ -94,13 +105,13 @@ func verifyListIsLogged(list *x509.RevocationList, r receipt) error {
 	return nil
 }
 
-func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate) {
+func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, isListed map[int64]bool, certificates map[int64]recordedCertificate, corrections []slot) {
 	for serial, certificate := range certificates {
 		switch revocation := certificate.revocation; {
-		case revocation == nil && certificate.loss == nil && isListed[serial]:
+		case revocation == nil && certificate.loss == nil && isListed[serial] && !certificate.isRevokedBy(corrections, serial, list):
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v lists serial number %d, which no client has revoked", list.Number, serial))
 		case revocation == nil || revocation.Error != "" || revocation.loss != nil:
-		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || c.hasExpired(certificate, o, list):
+		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || certificate.notAfter.Before(list.ThisUpdate):
 		case isListed[serial]:
 			c.recordResult(Revocation, o, nil)
 		default:

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"iter"
+	"slices"
 )
 
 // A slot holds the entries after one seal, up to the next.
@@ -14,12 +15,15 @@ type slot struct {
 	recovery *recoveryPlan
 	// size is that of the tree that ends with seal. revocationListIndex is the number of the slot's CRLs, or 0.
 	size, revocationListIndex int64
+	// correctedTime is 0, unless the slot sets the time back under state version 5 or later. It is then the time before the slot.
+	correctedTime int64
 }
 
 // decodeSlots yields the complete slots of log. An error ends the sequence.
 func decodeSlots(log [][]byte) iter.Seq2[slot, error] {
 	return func(yield func(slot, error) bool) {
 		var s slot
+		var previous seal
 		for index, data := range log {
 			e, err := decode(data, (*decoder).readEntry)
 			if err != nil {
@@ -40,11 +44,19 @@ func decodeSlots(log [][]byte) iter.Seq2[slot, error] {
 				s.recovery, s.revocationListIndex = e.recovery, e.recovery.getStartSize()-1
 			case tagSeal:
 				s.seal, s.size = e.seal, e.index+1
+				if previous.stateVersion >= 5 && s.seal.time < previous.time {
+					s.correctedTime = previous.time
+				}
 				if !yield(s, nil) {
 					return
 				}
-				s = slot{}
+				s, previous = slot{}, s.seal
 			}
 		}
 	}
+}
+
+// withdrawsList reports whether s corrects the time and has no CRL. It then announces one at the index of its seal.
+func (s *slot) withdrawsList() bool {
+	return s.correctedTime != 0 && !slices.ContainsFunc(s.entries, func(e entry) bool { return e.tag == tagRevocationList })
 }

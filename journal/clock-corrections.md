@@ -1,0 +1,35 @@
+# A correction of the clocks undoes no revocation
+
+## Problem
+
+The state must forget expired certificates, and all its clocks can be wrong together. Three scripts showed a certificate that verified although it or its host had been revoked:
+
+1. The clocks ran ahead in steps, or stayed ahead for longer than a lifetime. Age and time both passed a revoked certificate, its serial number left the CRL, and the correction made it valid again.
+2. A certificate was issued while the clocks were ahead. After the correction the age passed it long before its dates began, and `host revoke` no longer knew it.
+
+No rule for forgetting prevents the first: until the correction, the state's inputs equal those of a cluster with right clocks.
+
+## Decision, from state version 5
+
+- A certificate is forgotten only when the age has passed its lifetime, and the time less the skew its `NotAfter`. Leases and tombstones still end by age. They hand such a certificate to pages
+  of the instance and of the holder, whose expiry is postponed.
+- Each forgotten certificate goes to a ring of 1,024 pages of 64. A batch that sets the time back revokes those in the ring that its CRL's `thisUpdate` has not passed.
+- The ring records the latest `NotAfter` that it has overwritten. If a correction makes that unexpired, the state withdraws its CRL, and publishes none until the time passes that date or the admins replace the root.
+
+| Option, on paper | Why it lost |
+|---|---|
+| A ring of revoked certificates only | `host revoke` after the correction would omit the host's forgotten ones. |
+| Restore forgotten certificates as unrevoked | The ring would need each one's host and instance, and every revocation since. They have had their lifetime in log age, so revoking them loses nothing that was promised. |
+| Revoke a future certificate when its age passes, and keep no pages | After a correction of an hour, a large part of the fleet's certificates would pass through the CRL, with a new list in every batch for a lifetime. |
+| Keep leases until the time has passed too | An instance of a dead host would be held for as long as the clocks had been wrong. |
+| Keep everything for a fixed margin | The state grows with the margin, and a larger offset needs the fallback anyway. |
+| Replace the root automatically at an overflow | Only the admins change roots, and every outside trust store needs the new one. |
+| Restore whenever `thisUpdate` falls | A raise of `max_clock_skew` lowers it too, and would revoke, or withhold the CRL, for certificates that have really expired. |
+
+## Cost
+
+- The ring takes about 1 MB. A batch that forgets a certificate rewrites one record of at most 1 KB, and a further one for each 64.
+- A million instances forget about 93 certificates a second, so the ring covers 12 minutes, and 10,000 instances 20 hours. A released certificate takes two places. Correcting a larger offset that has
+  lasted for over a lifetime leaves the cluster without a CRL for the difference. Its last CRL is of no use then either, since that starts at the wrong time.
+- A correction can add 65,536 entries to the CRL, for at most the offset.
+- Certificates that were forgotten under state version 4 are not in the ring.
