@@ -60,6 +60,8 @@ type Request struct {
 	NeedsCertificate bool
 	// FailsOverQuota makes a refusal as schema.QuotaExceeded end the call, which otherwise waits for the quota.
 	FailsOverQuota bool
+	// IsRepeated says that the caller sends the operation again after a rejection, so that a late commit does no harm.
+	IsRepeated bool
 }
 
 // Fixed returns the Request.Build that always returns operation.
