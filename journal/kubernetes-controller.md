@@ -86,7 +86,7 @@ A second reading of the election, the join and the RSA issuer found [one bug](bu
 - The standby takes over within 2 s if the leader is stopped, 9 s if it dies, and 7 s if it loses its route to the replicas.
 - A namespace gains an instance only while it holds fewer than remain free. The same rule divides six times as many unexpired
   certificates, counted since the last failover.
-- If the controller starts while an RSA root cannot sign, that root's CRL is missing until it can.
+- If the controller starts while an RSA root cannot sign and the CRLs exceed a ConfigMap, that root's CRL is missing until it can.
 
 ## Open
 

@@ -35,6 +35,11 @@ spec:
   selector: {app.kubernetes.io/name: septet-controller}
   ports: [{name: http, port: 80, targetPort: http}]
 ---
+# The controller fills it, and a new pod takes from it the CRL of an RSA root that cannot sign.
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: septet-trust-rsa}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: septet-controller}

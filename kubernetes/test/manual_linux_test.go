@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/kubernetes/internal/objects"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -128,6 +129,16 @@ func TestManual(t *testing.T) {
 			c.reloadShop()
 			return c.runShell(c.getCurlCommand()).Match(22, "400")
 		})
+	})
+	c.runSubtest("PodFetchesACRLThatIsTooLongForTheConfigMap", func(c *cluster) {
+		c.requireShell(`kubectl -n retail create configmap overflow --from-literal crl.pem='` + objects.ListVersion{Number: 1}.FormatOverflow() + `'
+			address=$(kubectl -n septet-system get service septet-controller -o jsonpath='{.spec.clusterIP}')
+			kubectl -n retail get deployment shop -o json | sed 's/"septet-trust"/"overflow"/' | jq --arg address "$address" '{apiVersion: "v1", kind: "Pod",
+				metadata: {name: "overflow"}, spec: (.spec.template.spec + {hostAliases: [{ip: $address, hostnames: ["septet-controller.septet-system"]}]})}' |
+				kubectl -n retail create -f -
+			kubectl -n retail wait --for condition=Ready pod/overflow --timeout 2m`)
+		c.runShell(c.getCurlCommand()+` --connect-to "::$(kubectl -n retail get pod overflow -o jsonpath='{.status.podIP}'):"`).Expect(22, "400")
+		c.requireShell("kubectl -n retail delete pod overflow")
 	})
 	c.runSubtest("RemovedPodLeavesItsServiceAndIsReleased", func(c *cluster) {
 		c.scaleShop(1)

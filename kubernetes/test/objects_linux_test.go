@@ -49,8 +49,13 @@ func getControllerURL(number int) string { return fmt.Sprint("http://127.0.0.1:"
 
 // startController does what a pod of the manifests does, with its service account. Environment holds NAME=value pairs.
 func (c *cluster) startController(number int, environment ...string) *devcluster.Process {
+	c.requireShell(formatJoinCommand(fmt.Sprint("controller-", number)))
+	return c.startControllerContainer(number, environment...)
+}
+
+// startControllerContainer omits the init container, as the kubelet does when it restarts the controller.
+func (c *cluster) startControllerContainer(number int, environment ...string) *devcluster.Process {
 	podName := fmt.Sprint("controller-", number)
-	c.requireShell(formatJoinCommand(podName))
 	process := harness.StartProcess(c.t, c.getPath(podName+".log"), "env", slices.Concat(environment, []string{"KUBECONFIG=" + c.getPath("septet-controller.kubeconfig"),
 		"septet-kubernetes", "controller", "--config", podName + "/septet.toml", "--pod-name", podName, "--listen", strings.TrimPrefix(getControllerURL(number), "http://")})...)
 	c.waitForCommand("curl -fsS " + getControllerURL(number) + "/readyz")

@@ -1,5 +1,5 @@
-// Package controller wires the Kubernetes controller. Every pod watches the API server, follows the CRL and serves HTTP.
-// The leader also holds the instances, answers requests and publishes the roots.
+// Package controller wires the Kubernetes controller. Every pod watches the API server, publishes the CRL and serves HTTP.
+// The leader also holds the instances, answers requests and writes the ClusterTrustBundles.
 //
 // Invariant: the end of a term, and of the process, withdraws nothing. The next leader adopts every registration.
 package controller
@@ -107,8 +107,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer reader.Close()
+	follower := &trust.Follower{Client: reader}
 	for _, issuer := range c.issuers {
-		issuer.source = &trust.Source{Client: reader, Issuer: issuer.Issuer}
+		issuer.source = &trust.Source{Follower: follower, Issuer: issuer.Issuer}
 	}
 	c.source = c.issuers[objects.IssuerFROST].source
 	c.status = newStatus(c.source)
@@ -128,13 +129,8 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		})
 	}
-	for _, issuer := range c.issuers {
-		tasks = append(tasks, func(ctx context.Context) error {
-			issuer.source.Run(ctx)
-			return nil
-		})
-	}
 	tasks = append(tasks,
+		func(ctx context.Context) error { return c.publishTrust(ctx, follower) },
 		func(ctx context.Context) error {
 			return httpserver.Serve(ctx, c.Listener, c.status.newHandler(c.issuers), c.Logger)
 		},
@@ -155,6 +151,27 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	}
 	return err
+}
+
+// publishTrust needs neither the Lease nor an enrolled host key.
+func (c *controller) publishTrust(ctx context.Context, follower *trust.Follower) error {
+	// This one stands in for that of a leader, which a pod cannot be while only polls confirm its roots.
+	publisher := &trust.BundlePublisher{Kind: c.apis.TrustBundle, Client: c.client, Septet: follower.Client, IsActive: follower.DependsOnPolls, Logger: c.Logger}
+	tasks := []func(context.Context) error{publisher.Run, func(ctx context.Context) error {
+		follower.Run(ctx)
+		return nil
+	}}
+	for _, issuer := range c.issuers {
+		writer := &trust.ConfigMapWriter{Source: issuer.source, ConfigMaps: issuer.configMaps, Client: c.client, Recorder: c.recorder, Logger: c.Logger}
+		tasks = append(tasks, writer.Run, func(ctx context.Context) error {
+			if issuer.Issuer == objects.IssuerRSA {
+				follower.RestoreRSALists(ctx, c.client, c.Namespace, c.Logger)
+			}
+			issuer.source.Run(ctx)
+			return nil
+		})
+	}
+	return runAll(ctx, tasks...)
 }
 
 // runAll runs tasks concurrently. The first error cancels the others, and is returned once all have ended.
@@ -221,7 +238,7 @@ func (c *controller) watchAPIs(ctx context.Context, server discovery.ServerResou
 func (c *controller) leadTerm(ctx context.Context) error {
 	c.Logger.Info("this pod is the leader")
 	clientConfig := c.Septet
-	clientConfig.StateFile, clientConfig.Chain, clientConfig.Head = "", c.source.Client.Chain(), c.source.Client.Head()
+	clientConfig.StateFile, clientConfig.Chain, clientConfig.Head = "", c.source.Follower.Client.Chain(), c.source.Follower.Client.Head()
 	registry, err := instances.New(instances.Config{Client: clientConfig, HasQuorum: c.source.HasQuorum, GetLeaseLifetime: c.source.GetCertificateLifetime, Logger: c.Logger})
 	if err != nil {
 		return err
@@ -238,12 +255,14 @@ func (c *controller) runControllers(ctx context.Context, registry *instances.Reg
 		return err
 	}
 	c.Logger.Info("instances declared", "count", registry.CountInstances())
-	publisher := &trust.BundlePublisher{Kind: c.apis.TrustBundle, Client: c.client, Septet: registry.GetClient(), Logger: c.Logger}
+	publisher := &trust.BundlePublisher{Kind: c.apis.TrustBundle, Client: c.client, Septet: registry.GetClient(), Logger: c.Logger, IsActive: func() bool {
+		_, isCurrent := registry.GetClient().RevocationList()
+		return isCurrent
+	}}
 	tasks := []func(context.Context) error{podController.Run, publisher.Run}
 	config := signer.Config{Registry: registry, Client: c.client, PublishRoots: publisher.PublishRoots, Recorder: c.recorder, Answers: c.status.answers, Logger: c.Logger}
 	for _, issuer := range c.issuers {
-		writer := &trust.ConfigMapWriter{Source: issuer.source, ConfigMaps: issuer.configMaps, Client: c.client, Recorder: c.recorder, Logger: c.Logger}
-		tasks, config.Issuer = append(tasks, writer.Run), issuer.Issuer
+		config.Issuer = issuer.Issuer
 		if config.Requests = issuer.podRequests; config.Requests != nil {
 			tasks = append(tasks, signer.NewForPods(config, c.pods).Run)
 		}

@@ -57,13 +57,13 @@ func (s *status) newHandler(issuers []*issuerState) http.Handler {
 		mux.Handle("GET /"+issuer.QualifyName("crl")+".pem", issuer.source)
 	}
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
-	// A pod stays ready when the quorum is lost, so that it still serves the CRL.
+	// A pod whose CRL may be out of date leaves the Service.
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
 		switch {
 		case !s.hasCache.Load():
 			http.Error(response, "the API server's objects have not been listed yet", http.StatusServiceUnavailable)
-		case !s.source.HasList():
-			http.Error(response, "no quorum has confirmed a CRL yet", http.StatusServiceUnavailable)
+		case !s.source.IsCurrent():
+			http.Error(response, trust.ErrNotCurrent.Error(), http.StatusServiceUnavailable)
 		default:
 			fmt.Fprintln(response, "ok")
 		}

@@ -4,8 +4,6 @@
 package objects
 
 import (
-	"crypto/sha256"
-
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
@@ -52,21 +50,6 @@ func (m *Meta) NewReference(kind schema.GroupVersionKind) *corev1.ObjectReferenc
 	return &corev1.ObjectReference{APIVersion: kind.GroupVersion().String(), Kind: kind.Kind, Namespace: m.Namespace, Name: m.Name, UID: m.UID}
 }
 
-// A Digest is the SHA-256 hash of a value of a ConfigMap.
-type Digest [sha256.Size]byte
-
-// ComputeDigest returns the Digest of value.
-func ComputeDigest(value string) Digest { return sha256.Sum256([]byte(value)) }
-
-// A ConfigMap has an Issuer's ConfigMapName.
-type ConfigMap struct {
-	Meta
-	RootsDigest, RevocationListDigest Digest
-}
-
-// DeepCopyObject implements runtime.Object.
-func (c *ConfigMap) DeepCopyObject() runtime.Object { return c }
-
 // Compact converts an object of the API server to its type in this package. It returns any other object as it is.
 func Compact(object runtime.Object) runtime.Object {
 	switch complete := object.(type) {
@@ -75,7 +58,7 @@ func Compact(object runtime.Object) runtime.Object {
 	case *corev1.Service:
 		return newService(complete)
 	case *corev1.ConfigMap:
-		return &ConfigMap{newMeta(complete), ComputeDigest(complete.Data[RootsKey]), ComputeDigest(complete.Data[RevocationListKey])}
+		return newConfigMap(complete)
 	case *unstructured.Unstructured:
 		return newRequest(complete)
 	default:

@@ -36,7 +36,9 @@ type BundlePublisher struct {
 	Client client.Client
 	// Septet is the client that obtains the certificates, so its roots cover each of them.
 	Septet *blocking.Client
-	Logger *slog.Logger
+	// IsActive reports whether Run may write. A quorum must have confirmed the roots of Septet in the last seconds.
+	IsActive func() bool
+	Logger   *slog.Logger
 
 	writeMutex sync.Mutex
 	published  atomic.Pointer[verify.Bundle]
@@ -47,7 +49,7 @@ func (p *BundlePublisher) Run(ctx context.Context) error {
 	go p.Septet.WatchListState(ctx, func() {})
 	var repairAt time.Time
 	wait.UntilWithContext(ctx, func(ctx context.Context) {
-		if _, isCurrent := p.Septet.RevocationList(); !isCurrent {
+		if !p.IsActive() {
 			return
 		}
 		isRepairDue := time.Now().After(repairAt)

@@ -3,6 +3,7 @@
 // Invariants:
 //   - A process publishes nothing before a quorum has confirmed it, so no replica can make a new pod of the controller go
 //     back to earlier roots or an earlier CRL.
+//   - A CRL is served only within maxListAge of its confirmation. A ConfigMap gets any later one, from any pod.
 //   - The RSA roots and their CRLs appear only under the names of objects.IssuerRSA.
 package trust
 
@@ -18,53 +19,70 @@ import (
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
-	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/host/revocation"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/kubernetes/internal/objects"
 )
 
 // pollInterval is the time between two looks at the client's memory.
 const pollInterval = 200 * time.Millisecond
 
+// maxListAge is the time for which a pod serves a CRL that may have been replaced. A sync takes up to half of it.
+const maxListAge = 2 * names.MaxStaleness
+
 // rsaListTimeout bounds the wait for the first CRL of an RSA root. A server that checks CRLs rejects every certificate of a
 // root that has none, but a root that cannot sign must not stop the revocations of the others.
 const rsaListTimeout = 5 * time.Second
+
+// ErrNotCurrent says why a pod serves no CRL.
+var ErrNotCurrent = fmt.Errorf("no quorum has confirmed the CRL in the last %v", maxListAge)
 
 // A snapshot is a confirmed CRL and its roots, in PEM. It is immutable.
 type snapshot struct {
 	list                              *revocation.List
 	roots, revocationList             string
 	rootsDigest, revocationListDigest objects.Digest
+	version                           objects.ListVersion
+	// lacksRSAList is set if the CRL of an RSA root is missing or earlier than the others.
+	lacksRSAList bool
 }
 
 func newSnapshot(list *revocation.List, roots, revocationList string) *snapshot {
-	return &snapshot{list, roots, revocationList, objects.ComputeDigest(roots), objects.ComputeDigest(revocationList)}
+	return &snapshot{
+		list: list, roots: roots, revocationList: revocationList, version: objects.ParseListVersion(revocationList),
+		rootsDigest: objects.ComputeDigest(roots), revocationListDigest: objects.ComputeDigest(revocationList),
+	}
 }
 
-// A Source follows the CRL, on the leader and on each standby. It is safe for concurrent use.
+// A confirmation says that its snapshot has every revocation before confirmedAt.
+type confirmation struct {
+	*snapshot
+	confirmedAt time.Time
+}
+
+func (c *confirmation) isCurrent() bool { return c != nil && time.Since(c.confirmedAt) <= maxListAge }
+
+// A Source has the CRLs and the roots of one issuer, on the leader and on each standby. It is safe for concurrent use.
 type Source struct {
-	Client *blocking.Client
-	Issuer objects.Issuer
-	latest atomic.Pointer[snapshot]
+	Follower *Follower
+	Issuer   objects.Issuer
+	latest   atomic.Pointer[confirmation]
 	// incompleteSince is zero while each trusted RSA root has a CRL. Only Run uses it.
 	incompleteSince time.Time
 }
 
 // Run returns when ctx ends.
 func (s *Source) Run(ctx context.Context) {
-	go s.Client.WatchListState(ctx, func() {}) // The client fetches the CRL only while that is watched.
-	if s.Issuer == objects.IssuerRSA {
-		s.Client.FollowRSALists()
-	}
 	wait.UntilWithContext(ctx, func(context.Context) {
-		if list, isCurrent := s.Client.RevocationList(); isCurrent {
-			s.updateSnapshot(list, time.Now())
+		if list, confirmedAt := s.Follower.getList(); !confirmedAt.IsZero() {
+			s.updateSnapshot(list, confirmedAt, time.Now())
 		}
 	}, pollInterval)
 }
 
-func (s *Source) updateSnapshot(list *revocation.List, now time.Time) {
+func (s *Source) updateSnapshot(list *revocation.List, confirmedAt, now time.Time) {
 	if previous := s.latest.Load(); previous != nil && previous.list == list {
+		s.latest.Store(&confirmation{previous.snapshot, confirmedAt})
 		return
 	}
 	trusted := list
@@ -77,15 +95,20 @@ func (s *Source) updateSnapshot(list *revocation.List, now time.Time) {
 	} else if s.incompleteSince = cmp.Or(s.incompleteSince, now); now.Sub(s.incompleteSince) < rsaListTimeout {
 		return
 	}
-	s.latest.Store(newSnapshot(list, string(credentials.EncodeCertificate(trusted.Bundle.ListCertificates()...)), string(credentials.EncodeRevocationLists(lists))))
+	next := newSnapshot(list, string(credentials.EncodeCertificate(trusted.Bundle.ListCertificates()...)), string(credentials.EncodeRevocationLists(lists)))
+	next.lacksRSAList = revocation.LacksRSAList(trusted)
+	s.latest.Store(&confirmation{next, confirmedAt})
 }
 
-// HasList reports whether a quorum has ever confirmed a CRL. GetCertificateLifetime and a ConfigMapWriter require that.
+// HasList reports whether a quorum has ever confirmed a CRL. GetCertificateLifetime requires that.
 func (s *Source) HasList() bool { return s.latest.Load() != nil }
 
-// HasQuorum reports whether a quorum has confirmed the CRL in the last 5 seconds. It implies HasList.
+// IsCurrent reports whether the CRL has every revocation that is older than maxListAge.
+func (s *Source) IsCurrent() bool { return s.latest.Load().isCurrent() }
+
+// HasQuorum reports whether a quorum has accepted the host's key and confirmed the CRL in the last 5 seconds. It implies HasList.
 func (s *Source) HasQuorum() bool {
-	_, isCurrent := s.Client.RevocationList()
+	_, isCurrent := s.Follower.Client.RevocationList()
 	return isCurrent && s.HasList()
 }
 
@@ -95,11 +118,11 @@ func (s *Source) GetCertificateLifetime() time.Duration {
 	return list.NextUpdate.Sub(list.ThisUpdate)
 }
 
-// ServeHTTP serves the CRL of each root in PEM. Without a quorum it serves the last confirmed ones.
+// ServeHTTP serves the CRL of each root in PEM, while that is current.
 func (s *Source) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	latest := s.latest.Load()
-	if latest == nil {
-		http.Error(response, "no quorum has confirmed a CRL yet", http.StatusServiceUnavailable)
+	if !latest.isCurrent() {
+		http.Error(response, ErrNotCurrent.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	response.Header().Set("Content-Type", "application/x-pem-file")

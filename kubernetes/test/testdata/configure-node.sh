@@ -54,7 +54,7 @@ END
 
 mkdir -p image/root/{bin,etc,var/lib/nginx,var/log/nginx,run}
 cd image
-for program in cat curl nginx sh sleep; do
+for program in cat curl grep ln mv nginx sh sleep; do
 	cp -L "$(command -v "$program")" root/bin/
 	ldd "$(command -v "$program")" | grep -o '/[^ ]*' | xargs cp -L --parents -t root
 done
