@@ -16,6 +16,8 @@ spec:
           maxSkew: 1
           whenUnsatisfiable: DoNotSchedule
           nodeTaintsPolicy: Honor
+          # A rolling update would otherwise count the old pods, and could put both new ones on one node.
+          matchLabelKeys: [pod-template-hash]
           labelSelector: {matchLabels: {app.kubernetes.io/name: septet-controller}}
       initContainers:
         - name: join

@@ -114,6 +114,9 @@ func TestOnlyWorkloadsThatAskGetTheRSARoots(t *testing.T) {
 		volume.SignerName, volume.UserAnnotations = volume.SignerName+"-rsa", map[string]string{objects.ExtraNamesKey: extraName}
 		c.savePodChain(c.requestPodCertificate(c.createPod(named)), "named.pem")
 		c.requireShell(verifyName)
+		forged := shop.DeepCopy()
+		forged.Spec.Volumes = named.Spec.Volumes
+		c.waitForCondition(c.requestPodCertificate(forged), "Denied True PodMismatch")
 	})
 	c.runSubtest("DealingAgain", func(c *cluster) {
 		c.dealRSARoot("second")

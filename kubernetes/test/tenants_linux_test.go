@@ -86,7 +86,7 @@ func TestRequestsAreRefusedOnlyForWhatTheyAsk(t *testing.T) {
 	request := c.requestPodCertificate(shop)
 	c.waitForEvent("team-a", "Delayed")
 	c.requireNoCondition(request)
-	c.runShell(formatJoinCommand("rejoined")).Expect(1, "its enrolment has ended")
+	c.runShell(formatJoinCommand("rejoined")).Expect(1, "its enrolment has ended; delete the keys k8s-ams.key and k8s-ams.toml")
 	harness.Check(t, controller.Stop())
 	c.requireShell(`septet token create "$cluster" --out controller.token
 		kubectl -n septet-system delete secret septet-controller

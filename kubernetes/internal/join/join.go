@@ -157,7 +157,7 @@ func (c *Config) contactCluster(ctx context.Context, host *config.Host, key ed25
 			client.Core().Reader.CheckPinnedTree(scope, token.Tree, done)
 		})
 		if client.IsHostKeyDenied(ctx) {
-			return fmt.Errorf("its enrolment has ended; replace secret %s with one that has only a new token", c.SecretName)
+			return fmt.Errorf("its enrolment has ended; delete the keys %[1]s.key and %[1]s.toml of secret %[2]s, put a new token in it, and replace the pod", c.HostName, c.SecretName)
 		}
 		return err
 	}

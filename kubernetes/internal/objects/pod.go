@@ -3,6 +3,7 @@ package objects
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"unique"
 
 	corev1 "k8s.io/api/core/v1"
@@ -12,7 +13,7 @@ import (
 
 type label struct{ key, value string }
 
-// A labelSet is interned, since the pods of one workload share most labels.
+// A labelSet is sorted by key. It is interned, since the pods of one workload share most labels.
 type labelSet []unique.Handle[label]
 
 func newLabelSet(labels map[string]string) labelSet {
@@ -20,7 +21,33 @@ func newLabelSet(labels map[string]string) labelSet {
 	for key, value := range labels {
 		set = append(set, unique.Make(label{key, value}))
 	}
+	slices.SortFunc(set, compareKeys)
 	return set
+}
+
+func compareKeys(a, b unique.Handle[label]) int { return strings.Compare(a.Value().key, b.Value().key) }
+
+// containsAll takes time in proportion to the length of s.
+func (s labelSet) containsAll(required labelSet) bool {
+	for _, element := range s {
+		if len(required) > 0 && element == required[0] {
+			required = required[1:]
+		}
+	}
+	return len(required) == 0
+}
+
+// A CertificateVolume is a podCertificate source of a projected volume, with the SignerName of Issuer.
+type CertificateVolume struct {
+	Issuer Issuer
+	// MaxExpirationSeconds is 0 unless the volume sets it.
+	MaxExpirationSeconds int32
+	userAnnotations      labelSet
+}
+
+// HasUserAnnotations reports whether the volume has exactly annotations.
+func (v *CertificateVolume) HasUserAnnotations(annotations map[string]string) bool {
+	return slices.Equal(v.userAnnotations, newLabelSet(annotations))
 }
 
 type containerPort struct {
@@ -38,8 +65,7 @@ type Pod struct {
 	IsActive bool
 	// IsTerminating is set once the pod's deletion has begun.
 	IsReady, IsTerminating bool
-	// MountsCertificate is set for each Issuer whose SignerName a projected volume has.
-	MountsCertificate [len(Issuers)]bool
+	CertificateVolumes     []CertificateVolume
 
 	labels     labelSet
 	namedPorts []containerPort
@@ -59,12 +85,10 @@ func newPod(complete *corev1.Pod) *Pod {
 			return condition.Type == corev1.PodReady && condition.Status == corev1.ConditionTrue
 		}),
 	}
-	for _, issuer := range Issuers {
-		pod.MountsCertificate[issuer] = slices.ContainsFunc(spec.Volumes, func(volume corev1.Volume) bool {
-			return volume.Projected != nil && slices.ContainsFunc(volume.Projected.Sources, func(source corev1.VolumeProjection) bool {
-				return source.PodCertificate != nil && source.PodCertificate.SignerName == issuer.QualifyName(SignerName)
-			})
-		})
+	for _, volume := range spec.Volumes {
+		if volume.Projected != nil {
+			pod.addCertificateVolumes(volume.Projected.Sources)
+		}
 	}
 	for _, podIP := range status.PodIPs {
 		if address, err := netip.ParseAddr(podIP.IP); err == nil {
@@ -80,6 +104,20 @@ func newPod(complete *corev1.Pod) *Pod {
 		}
 	}
 	return pod
+}
+
+func (p *Pod) addCertificateVolumes(sources []corev1.VolumeProjection) {
+	for _, source := range sources {
+		for _, issuer := range Issuers {
+			if certificate := source.PodCertificate; certificate != nil && certificate.SignerName == issuer.QualifyName(SignerName) {
+				volume := CertificateVolume{Issuer: issuer, userAnnotations: newLabelSet(certificate.UserAnnotations)}
+				if certificate.MaxExpirationSeconds != nil {
+					volume.MaxExpirationSeconds = *certificate.MaxExpirationSeconds
+				}
+				p.CertificateVolumes = append(p.CertificateVolumes, volume)
+			}
+		}
+	}
 }
 
 func (p *Pod) addNamedPorts(container *corev1.Container) {
@@ -112,11 +150,12 @@ type ServicePort struct {
 // A Service has the label RegisterLabel.
 type Service struct {
 	Meta
-	Ports []ServicePort
-	// IsIPv6 gives the primary address family.
-	IsIPv6, PublishesNotReadyAddresses bool
+	Ports                      []ServicePort
+	PublishesNotReadyAddresses bool
 
 	selector labelSet
+	// families has the primary one first.
+	families []corev1.IPFamily
 }
 
 // DeepCopyObject implements runtime.Object.
@@ -125,7 +164,10 @@ func (s *Service) DeepCopyObject() runtime.Object { return s }
 func newService(complete *corev1.Service) *Service {
 	spec := &complete.Spec
 	service := &Service{
-		Meta: newMeta(complete), IsIPv6: len(spec.IPFamilies) > 0 && spec.IPFamilies[0] == corev1.IPv6Protocol, PublishesNotReadyAddresses: spec.PublishNotReadyAddresses,
+		Meta: newMeta(complete), families: spec.IPFamilies, PublishesNotReadyAddresses: spec.PublishNotReadyAddresses,
+	}
+	if len(service.families) == 0 {
+		service.families = []corev1.IPFamily{corev1.IPv4Protocol}
 	}
 	if spec.Type != corev1.ServiceTypeExternalName {
 		service.selector = newLabelSet(spec.Selector)
@@ -143,5 +185,17 @@ func (s *Service) HasSelector() bool { return len(s.selector) > 0 }
 
 // SelectsPod requires that pod is in the Service's namespace.
 func (s *Service) SelectsPod(pod *Pod) bool {
-	return s.HasSelector() && !slices.ContainsFunc(s.selector, func(required unique.Handle[label]) bool { return !slices.Contains(pod.labels, required) })
+	return s.HasSelector() && pod.labels.containsAll(s.selector)
+}
+
+// ChooseAddress returns the address of pod in the first of the Service's families in which it has one.
+func (s *Service) ChooseAddress(pod *Pod) (address netip.Addr, isFound bool) {
+	for _, family := range s.families {
+		for _, address := range pod.Addresses {
+			if address.Is6() == (family == corev1.IPv6Protocol) {
+				return address, true
+			}
+		}
+	}
+	return netip.Addr{}, false
 }

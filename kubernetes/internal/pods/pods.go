@@ -145,7 +145,7 @@ func listInstances(pod *objects.Pod, services []*objects.Service, domain string,
 		name, err := instances.BuildName(domain, label, pod.Namespace, pod.UID)
 		return name.Service, cmp.Or(err, grant.CheckService(name.Service))
 	}
-	if slices.Contains(pod.MountsCertificate[:], true) {
+	if len(pod.CertificateVolumes) > 0 {
 		if account, err := buildService(pod.ServiceAccount); err == nil { // The signer reports the error.
 			desired = append(desired, instances.Instance{Service: account})
 		}
@@ -182,30 +182,35 @@ func checkService(service *objects.Service) error {
 		return errors.New("the Service has no TCP port")
 	case len(service.Ports) > schema.MaxNamedPorts:
 		return fmt.Errorf("the Service has %d TCP ports, and only the first %d are registered", len(service.Ports), schema.MaxNamedPorts)
+	case slices.ContainsFunc(service.Ports, hasTooLongName):
+		return fmt.Errorf("a port whose name has %d characters gets no SRV name", schema.MaxLabelLength)
 	default:
 		return nil
 	}
 }
 
+// hasTooLongName reports whether the name of port, with the underscore of an SRV name, exceeds a DNS label.
+func hasTooLongName(port objects.ServicePort) bool { return len(port.Name) >= schema.MaxLabelLength }
+
 // buildEndpoint returns nil if pod has no address yet, or service no port.
 func buildEndpoint(pod *objects.Pod, service *objects.Service, grant *instances.Grant) (*reconcile.Endpoint, error) {
-	index := slices.IndexFunc(pod.Addresses, func(address netip.Addr) bool { return address.Is6() == service.IsIPv6 })
-	if index < 0 || len(service.Ports) == 0 {
+	address, hasAddress := service.ChooseAddress(pod)
+	if !hasAddress || len(service.Ports) == 0 {
 		return nil, nil
 	}
 	firstPort := pod.FindPort(service.Ports[0].Target)
 	if firstPort == 0 {
 		return nil, fmt.Errorf("pod %s has no TCP port named %q", pod.Name, service.Ports[0].Target.StrVal)
 	}
-	endpoint := &reconcile.Endpoint{Address: netip.AddrPortFrom(pod.Addresses[index], firstPort).String()}
+	endpoint := &reconcile.Endpoint{Address: netip.AddrPortFrom(address, firstPort).String()}
 	for _, port := range service.Ports[:min(len(service.Ports), schema.MaxNamedPorts)] {
-		if number := pod.FindPort(port.Target); port.Name != "" && number != 0 {
+		if number := pod.FindPort(port.Target); port.Name != "" && !hasTooLongName(port) && number != 0 {
 			endpoint.Options.Ports = append(endpoint.Options.Ports, schema.NamedPort{Name: port.Name, Number: number})
 		}
 	}
 	slices.SortFunc(endpoint.Options.Ports, func(a, b schema.NamedPort) int { return cmp.Compare(a.Name, b.Name) })
 	_, err := schema.ParseServiceAddress(endpoint.Address)
-	if err = cmp.Or(err, grant.CheckAddress(pod.Addresses[index]), endpoint.Options.Validate(endpoint.Address)); err != nil {
+	if err = cmp.Or(err, grant.CheckAddress(address), endpoint.Options.Validate(endpoint.Address)); err != nil {
 		return nil, fmt.Errorf("pod %s: %w", pod.Name, err)
 	}
 	return endpoint, nil

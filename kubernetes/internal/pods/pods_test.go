@@ -40,7 +40,14 @@ func TestInstancesOfAPod(t *testing.T) {
 		"external name": {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.Type = corev1.ServiceTypeExternalName }, "shop.retail", ""},
 		"no address":    {func(p *corev1.Pod, _ *corev1.Service) { p.Status.PodIPs = nil }, "shop.retail", ""},
 		"IPv6":          {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.IPFamilies = []corev1.IPFamily{corev1.IPv6Protocol} }, "shop.retail [fd00::1]:8443 [{https 8443}]", ""},
-		"UDP first":     {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.Ports[0].Protocol = corev1.ProtocolUDP }, "shop.retail", ""},
+		"only the second family": {func(p *corev1.Pod, s *corev1.Service) {
+			p.Status.PodIPs, s.Spec.IPFamilies = p.Status.PodIPs[:1], []corev1.IPFamily{corev1.IPv6Protocol, corev1.IPv4Protocol}
+		}, registered, ""},
+		"long port name": {func(_ *corev1.Pod, s *corev1.Service) {
+			s.Spec.Ports = append(s.Spec.Ports, corev1.ServicePort{Name: strings.Repeat("a", 63), Protocol: tcp, TargetPort: intstr.FromInt(80)})
+		}, registered, ""},
+		"two labels": {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.Selector["tier"] = "front" }, registered, ""},
+		"UDP first":  {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.Ports[0].Protocol = corev1.ProtocolUDP }, "shop.retail", ""},
 		"unnamed port": {func(_ *corev1.Pod, s *corev1.Service) {
 			s.Spec.Ports = []corev1.ServicePort{{Protocol: tcp, Port: 1, TargetPort: intstr.FromInt(80)}}
 		}, "shop.retail 10.0.0.1:80 []", ""},

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/x509"
@@ -25,8 +26,10 @@ import (
 
 const (
 	// minPodLifetime is the least that the API server accepts.
-	minPodLifetime         = time.Hour
-	reasonLifetimeTooShort = "LifetimeTooShort"
+	minPodLifetime = time.Hour
+	// defaultExpirationSeconds is what Kubernetes gives a volume or a request without maxExpirationSeconds.
+	defaultExpirationSeconds = 86400
+	reasonLifetimeTooShort   = "LifetimeTooShort"
 )
 
 var errPodUnknown = errors.New("the request's pod is not active")
@@ -44,10 +47,10 @@ func getPodKey(request *objects.Request) types.NamespacedName {
 	return types.NamespacedName{Namespace: request.Namespace, Name: request.Pending.Spec.PodName}
 }
 
-// buildIssue compares the request with its pod, since the API server does that only for the requests of a node.
+// buildIssue compares the request with its pod, since the API server does that only for the requests of a node, and
+// never for what the volume asks.
 func (p podRequests) buildIssue(request *objects.Request, domain string) (*schema.Issue, error) {
 	spec, pod := &request.Pending.Spec, p.getPod(getPodKey(request))
-	issuer := request.Pending.GetIssuer()
 	extraNames, err := parseUserAnnotations(spec.UnverifiedUserAnnotations)
 	switch {
 	case err != nil:
@@ -56,20 +59,35 @@ func (p podRequests) buildIssue(request *objects.Request, domain string) (*schem
 		return nil, errPodUnknown
 	case pod.ServiceAccount != spec.ServiceAccountName || pod.NodeName != spec.NodeName:
 		return nil, refuseIf("PodMismatch", fmt.Errorf("pod %s does not run as service account %q on node %q", pod.Name, spec.ServiceAccountName, spec.NodeName))
-	case !pod.MountsCertificate[issuer]:
-		return nil, refuseIf("PodMismatch", fmt.Errorf("pod %s has no podCertificate volume for signer %s", pod.Name, spec.SignerName))
+	}
+	lifetime := findLifetime(request.Pending, pod)
+	if lifetime == 0 {
+		return nil, refuseIf("PodMismatch", fmt.Errorf("pod %s has no podCertificate volume for signer %s with the userAnnotations %q", pod.Name, spec.SignerName, spec.UnverifiedUserAnnotations))
 	}
 	name, err := instances.BuildName(domain, pod.ServiceAccount, pod.Namespace, pod.UID)
 	if err != nil {
 		return nil, refuseIf("InvalidName", fmt.Errorf("service account %s can have no identity: %w", pod.ServiceAccount, err))
 	}
-	issue := &schema.Issue{Name: name, Lifetime: time.Duration(spec.MaxExpirationSeconds) * time.Second, ExtraNames: extraNames}
+	issue := &schema.Issue{Name: name, Lifetime: lifetime, ExtraNames: extraNames}
 	publicKey, err := parsePodKey(request.Pending)
 	if err == nil {
 		issue.PublicKeyInfo, err = renewal.EncodePublicKey(publicKey)
 	}
 	return issue, refuseIf(certificatesv1.PodCertificateRequestConditionUnsupportedKeyType, err)
 }
+
+// findLifetime returns the longest that both pending and a matching volume of pod allow, or 0 if there is no such volume.
+func findLifetime(pending *objects.PendingRequest, pod *objects.Pod) time.Duration {
+	var seconds int64
+	for _, volume := range pod.CertificateVolumes {
+		if volume.Issuer == pending.GetIssuer() && volume.HasUserAnnotations(pending.Spec.UnverifiedUserAnnotations) {
+			seconds = max(seconds, cmp.Or(int64(volume.MaxExpirationSeconds), defaultExpirationSeconds))
+		}
+	}
+	return time.Duration(min(seconds, cmp.Or(pending.Spec.MaxExpirationSeconds, defaultExpirationSeconds))) * time.Second
+}
+
+func (podRequests) checkSubject(*objects.Request, schema.Subject) error { return nil }
 
 func parseUserAnnotations(annotations map[string]string) (extraNames []string, err error) {
 	for _, key := range slices.Sorted(maps.Keys(annotations)) {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	certificatesv1 "k8s.io/api/certificates/v1"
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	metav1validation "k8s.io/apimachinery/pkg/apis/meta/v1/validation"
@@ -68,41 +69,58 @@ func describeIssue(t *testing.T, kind requestKind, request *objects.Request) str
 
 func TestPodRequestOfVersion1(t *testing.T) {
 	type request = certificatesv1.PodCertificateRequest
+	type volume = corev1.PodCertificateProjection
 	weakKey := testutil.Must(ecdsa.GenerateKey(elliptic.P224(), rand.Reader))
-	for expected, edit := range map[string]func(*request, *objects.Pod){
-		"shop.retail/pod-uid 1h0m0s":       func(*request, *objects.Pod) {},
-		"ignored":                          func(r *request, _ *objects.Pod) { r.Status.Conditions = []metav1.Condition{{Type: "Denied"}} },
-		"pending":                          func(_ *request, p *objects.Pod) { p.UID = "successor" },
-		"PodMismatch: pod shop-0 does not": func(r *request, _ *objects.Pod) { r.Spec.NodeName = "other" },
-		"PodMismatch: pod shop-0 has no":   func(_ *request, p *objects.Pod) { clear(p.MountsCertificate[:]) },
-		"PodMismatch: pod shop-0 has no podCertificate volume for signer septet.internal/pod-rsa": func(r *request, _ *objects.Pod) {
-			r.Spec.SignerName += "-rsa"
-		},
-		"InvalidUnverifiedUserAnnotations": func(r *request, _ *objects.Pod) {
+	askForNames := func(names string) map[string]string { return map[string]string{objects.ExtraNamesKey: names} }
+	const noVolume = "PodMismatch: pod shop-0 has no podCertificate volume for signer septet.internal/pod"
+	for name, test := range map[string]struct {
+		edit     func(*request, *volume)
+		expected string
+	}{
+		"plain":        {func(*request, *volume) {}, "shop.retail/pod-uid 1h0m0s"},
+		"answered":     {func(r *request, _ *volume) { r.Status.Conditions = []metav1.Condition{{Type: "Denied"}} }, "ignored"},
+		"another pod":  {func(r *request, _ *volume) { r.Spec.PodUID = "predecessor" }, "pending"},
+		"another node": {func(r *request, _ *volume) { r.Spec.NodeName = "other" }, "PodMismatch: pod shop-0 does not"},
+		"no volume":    {func(_ *request, v *volume) { v.SignerName = "example.com/other" }, noVolume},
+		"other issuer": {func(r *request, _ *volume) { r.Spec.SignerName += "-rsa" }, noVolume + "-rsa"},
+		"unknown annotation": {func(r *request, _ *volume) {
 			r.Spec.UnverifiedUserAnnotations = map[string]string{"septet.internal/service": "billing"}
-		},
-		"shop.retail/pod-uid 1h0m0s [shop.example.com 192.0.2.1]": func(r *request, _ *objects.Pod) {
-			r.Spec.UnverifiedUserAnnotations = map[string]string{objects.ExtraNamesKey: "Shop.example.com, 192.0.2.1\n"}
-		},
-		`InvalidUnverifiedUserAnnotations: extra name "*.example.com"`: func(r *request, _ *objects.Pod) {
-			r.Spec.UnverifiedUserAnnotations = map[string]string{objects.ExtraNamesKey: "*.example.com"}
-		},
-		"UnsupportedKeyType": func(r *request, _ *objects.Pod) {
+		}, "InvalidUnverifiedUserAnnotations"},
+		"names of the volume": {func(r *request, v *volume) {
+			v.UserAnnotations = askForNames("Shop.example.com, 192.0.2.1\n")
+			r.Spec.UnverifiedUserAnnotations = v.UserAnnotations
+		}, "shop.retail/pod-uid 1h0m0s [shop.example.com 192.0.2.1]"},
+		"names that the volume lacks": {func(r *request, _ *volume) { r.Spec.UnverifiedUserAnnotations = askForNames("pay.example.com") }, noVolume},
+		"other names than the volume's": {func(r *request, v *volume) {
+			r.Spec.UnverifiedUserAnnotations, v.UserAnnotations = askForNames("pay.example.com"), askForNames("shop.example.com")
+		}, noVolume},
+		"wildcard": {func(r *request, _ *volume) {
+			r.Spec.UnverifiedUserAnnotations = askForNames("*.example.com")
+		}, `InvalidUnverifiedUserAnnotations: extra name "*.example.com"`},
+		"longer than the volume's": {func(r *request, v *volume) {
+			r.Spec.MaxExpirationSeconds, v.MaxExpirationSeconds = new(int32(9000)), new(int32(7200))
+		}, "shop.retail/pod-uid 2h0m0s"},
+		"longer than the default": {func(r *request, _ *volume) { r.Spec.MaxExpirationSeconds = new(int32(200_000)) }, "shop.retail/pod-uid 24h0m0s"},
+		"weak key": {func(r *request, _ *volume) {
 			r.Spec.StubPKCS10Request = testutil.Must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), weakKey))
-		},
+		}, "UnsupportedKeyType"},
 	} {
-		pod := &objects.Pod{ServiceAccount: "shop", NodeName: "node", IsActive: true, MountsCertificate: [...]bool{true, false}}
-		pod.Namespace, pod.Name, pod.UID = "retail", "shop-0", "pod-uid"
 		complete := &request{TypeMeta: metav1.TypeMeta{Kind: "PodCertificateRequest"}, ObjectMeta: testMeta, Spec: certificatesv1.PodCertificateRequestSpec{
-			SignerName: objects.SignerName, PodName: pod.Name, PodUID: pod.UID, ServiceAccountName: "shop", NodeName: "node", MaxExpirationSeconds: new(int32(3600)),
+			SignerName: objects.SignerName, PodName: "shop-0", PodUID: "pod-uid", ServiceAccountName: "shop", NodeName: "node", MaxExpirationSeconds: new(int32(3600)),
 			StubPKCS10Request: testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"billing.svc.example.test"}}, testKey)),
 		}}
-		edit(complete, pod)
+		source := &volume{SignerName: objects.SignerName}
+		test.edit(complete, source)
+		projected := &corev1.ProjectedVolumeSource{Sources: []corev1.VolumeProjection{{PodCertificate: source}}}
+		pod := objects.Compact(&corev1.Pod{
+			ObjectMeta: metav1.ObjectMeta{Namespace: "retail", Name: "shop-0", UID: "pod-uid"},
+			Spec:       corev1.PodSpec{ServiceAccountName: "shop", NodeName: "node", Volumes: []corev1.Volume{{VolumeSource: corev1.VolumeSource{Projected: projected}}}},
+		}).(*objects.Pod)
 		kind := podRequests{func(key types.NamespacedName) *objects.Pod {
 			return map[types.NamespacedName]*objects.Pod{pod.GetKey(): pod}[key]
 		}}
-		if actual := describeIssue(t, kind, decodeRequest(complete)); !strings.HasPrefix(actual, expected) {
-			t.Errorf("the result is %q, expected %q", actual, expected)
+		if actual := describeIssue(t, kind, decodeRequest(complete)); !strings.HasPrefix(actual, test.expected) {
+			t.Errorf("%s: the result is %q, expected %q", name, actual, test.expected)
 		}
 	}
 }
@@ -174,6 +192,8 @@ func TestCertManagerRequest(t *testing.T) {
 		{"request", pem.EncodeToMemory(block), "does not prove possession"},
 		{"request", encodeCSR(x509.CertificateRequest{}), "the CSR has no name of a service, expected NAME.retail.ns.example.test"},
 		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: ownName}}), accepted},
+		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: "shop"}, DNSNames: []string{ownName}}), accepted},
+		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: "admin"}, DNSNames: []string{ownName}}), `commonName is "admin"`},
 		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/ns/retail/sa/shop")}), accepted},
 		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/svc/shop")}), "the URI"},
 		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{"shop.bank.ns.example.test"}}), "the DNS name"},
@@ -186,6 +206,25 @@ func TestCertManagerRequest(t *testing.T) {
 	} {
 		if actual := describeIssue(t, certManagerRequests{}, newCertManagerRequest(map[string]any{test.field: test.value})); !strings.Contains(actual, test.expected) {
 			t.Errorf("with another %s the result is %q, expected %q", test.field, actual, test.expected)
+		}
+	}
+}
+
+func TestCertManagerRequestMayAskOnlyForTheGrantsSubject(t *testing.T) {
+	granted := schema.Subject{Organization: "Example", OrganizationalUnit: "Shop"}
+	for _, test := range []struct {
+		subject    pkix.Name
+		isAccepted bool
+	}{
+		{pkix.Name{CommonName: ownName}, true},
+		{pkix.Name{Organization: []string{"Example"}, OrganizationalUnit: []string{"Shop"}}, true},
+		{pkix.Name{Organization: []string{"Example", "system:masters"}}, false},
+		{pkix.Name{OrganizationalUnit: []string{"Example"}}, false},
+		{pkix.Name{Country: []string{"NL"}}, false},
+	} {
+		request := newCertManagerRequest(map[string]any{"request": encodeCSR(x509.CertificateRequest{Subject: test.subject, DNSNames: []string{ownName}})})
+		if err := (certManagerRequests{}).checkSubject(request, granted); (err == nil) != test.isAccepted {
+			t.Errorf("subject %v gives error %v, expected it to be accepted: %t", test.subject, err, test.isAccepted)
 		}
 	}
 }
