@@ -11,7 +11,8 @@ rules:
   - {apiGroups: [certificates.k8s.io], resources: [clustertrustbundles], resourceNames: ["septet.internal:pod:roots", "septet.internal:pod-rsa:roots"], verbs: [create, patch]}
   - {apiGroups: [certificates.k8s.io], resources: [signers], resourceNames: [septet.internal/pod, septet.internal/pod-rsa], verbs: [sign, attest]}
   - {apiGroups: [cert-manager.io], resources: [certificaterequests], verbs: [list, watch]}
-  - {apiGroups: [cert-manager.io], resources: [certificaterequests/status], verbs: [patch]}
+  - {apiGroups: [cert-manager.io], resources: [certificaterequests/status, certificates/status], verbs: [patch]}
+  - {apiGroups: [cert-manager.io], resources: [certificates], verbs: [get]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding

@@ -174,7 +174,11 @@ func testCertManager(c *cluster) {
 	// nginx accepts the certificate, and refuses its name.
 	c.runShell("curl -fsS --cacert ca.crt --cert tls.crt --key tls.key https://shop.retail.ns.septet.internal:8443").Expect(22, "403")
 
+	c.requireShell("septet instance revoke cart.retail --instance " + uid)
+	c.waitForReissuance("tls.crt", 2)
+
 	for name, test := range map[string]struct{ spec, expected string }{
+		"subject":         {"dnsNames: [cart.retail.ns.septet.internal], subject: {organizations: [admins]}", `the subject has "O=admins"`},
 		"other-namespace": {"dnsNames: [shop.bank.ns.septet.internal]", `the DNS name "shop.bank.ns.septet.internal"`},
 		"machine":         {"dnsNames: [billing.retail.ns.septet.internal, billing.svc.septet.internal]", `the DNS name "billing.svc.septet.internal"`},
 		"spiffe":          {`uris: ["spiffe://septet.internal/ns/bank/sa/shop"]`, `the URI "spiffe://septet.internal/ns/bank/sa/shop"`},
@@ -184,6 +188,14 @@ func testCertManager(c *cluster) {
   spec: {secretName: %[1]s, %[2]s, privateKey: {algorithm: ECDSA}, issuerRef: {group: septet.internal, kind: SeptetIssuer, name: septet}}}`, name, test.spec))
 		c.waitForCondition("-n retail certificate/"+name, "Issuing False Failed: ", test.expected)
 	}
+}
+
+// waitForReissuance waits until the manual's Certificate has revision, and another certificate than the file at path, which then gets that.
+func (c *cluster) waitForReissuance(path string, revision int) {
+	c.t.Helper()
+	c.waitForCommand(fmt.Sprintf(`kubectl -n retail get certificate cart -o jsonpath='{.status.revision}' | grep -x %d
+		kubectl -n retail get secret cart-tls -o jsonpath='{.data.tls\.crt}' | base64 -d >next.crt
+		[[ $(<next.crt) != "$(<%[2]s)" ]] && mv next.crt %[2]s`, revision, path))
 }
 
 // findLeader returns the pod that holds the Lease, and the ID of its process in the test's PID namespace.
@@ -243,6 +255,7 @@ func TestPodsFollowARootRotationAndWaitForAQuorum(t *testing.T) {
 
 	c.runSubtest("RootRotation", func(c *cluster) {
 		oldIssuer := parseCertificates(harness.ReadFile(c.t, "billing/cert.pem"))[0].RawIssuer
+		c.requireShell(c.getBlock("certificate") + `kubectl -n retail get secret cart-tls -o jsonpath='{.data.tls\.crt}' | base64 -d >cart.crt`)
 		c.requireShell("septet root rotate")
 		waitForRoots(c, 2)
 		c.requireShell("septet root activate 1")
@@ -257,6 +270,7 @@ func TestPodsFollowARootRotationAndWaitForAQuorum(t *testing.T) {
 		}
 		c.requireShell("septet root retire 0")
 		waitForRoots(c, 1)
+		c.waitForReissuance("cart.crt", 2)
 		c.waitForCommand(c.getCurlCommand(), greeting)
 	})
 	c.runSubtest("LossOfQuorum", func(c *cluster) {

@@ -32,6 +32,7 @@ import (
 	"github.com/lomafreight/septet/kubernetes/internal/instances"
 	"github.com/lomafreight/septet/kubernetes/internal/objects"
 	"github.com/lomafreight/septet/kubernetes/internal/pods"
+	"github.com/lomafreight/septet/kubernetes/internal/reissue"
 	"github.com/lomafreight/septet/kubernetes/internal/signer"
 	"github.com/lomafreight/septet/kubernetes/internal/trust"
 )
@@ -260,6 +261,9 @@ func (c *controller) runControllers(ctx context.Context, registry *instances.Reg
 		return isCurrent
 	}}
 	tasks := []func(context.Context) error{podController.Run, publisher.Run}
+	if c.certManagerRequests != nil {
+		tasks = append(tasks, (&reissue.Controller{Requests: c.certManagerRequests, GetList: c.source.GetList, Client: c.client, Logger: c.Logger}).Run)
+	}
 	config := signer.Config{Registry: registry, Client: c.client, PublishRoots: publisher.PublishRoots, Recorder: c.recorder, Answers: c.status.answers, Logger: c.Logger}
 	for _, issuer := range c.issuers {
 		config.Issuer = issuer.Issuer

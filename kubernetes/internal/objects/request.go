@@ -19,6 +19,8 @@ type Request struct {
 	Meta
 	// Pending is nil unless the request awaits an answer from Septet.
 	Pending *PendingRequest
+	// Issued is nil unless Septet has answered the request of a Certificate.
+	Issued *IssuedRequest
 }
 
 // DeepCopyObject implements runtime.Object.
@@ -88,7 +90,7 @@ func (p *PendingRequest) awaitsAnswer() bool {
 }
 
 func newRequest(complete *unstructured.Unstructured) *Request {
-	request, pending := &Request{Meta: newMeta(complete)}, new(PendingRequest)
+	request, pending := &Request{Meta: newMeta(complete), Issued: newIssuedRequest(complete)}, new(PendingRequest)
 	if runtime.DefaultUnstructuredConverter.FromUnstructured(complete.Object, pending) != nil || !pending.awaitsAnswer() {
 		return request
 	}

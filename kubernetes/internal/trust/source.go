@@ -112,9 +112,12 @@ func (s *Source) HasQuorum() bool {
 	return isCurrent && s.HasList()
 }
 
+// GetList returns the latest confirmed CRL. It requires HasList.
+func (s *Source) GetList() *revocation.List { return s.latest.Load().list }
+
 // GetCertificateLifetime returns the validity of the CRL, which is the cluster's certificate lifetime.
 func (s *Source) GetCertificateLifetime() time.Duration {
-	list := s.latest.Load().list
+	list := s.GetList()
 	return list.NextUpdate.Sub(list.ThisUpdate)
 }
 
