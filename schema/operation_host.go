@@ -32,7 +32,13 @@ type Issue struct {
 	UsesRSA bool `json:",omitempty"`
 	// ExtraNames holds IP addresses and DNS names outside the domain, for the certificate only. They need state version 4.
 	ExtraNames []string `json:",omitempty"`
+	// LimitsBackdating moves NotBefore to at most LimitedBackdating before the seal's time, for a consumer that refuses an
+	// earlier one. The certificate may then not yet be valid on a clock that is further behind. It needs state version 5.
+	LimitsBackdating bool `json:",omitempty"`
 }
+
+// LimitedBackdating is the bound of Issue.LimitsBackdating.
+const LimitedBackdating = 2 * time.Minute
 
 // Wire implements the canonical encoding.
 func (o *Issue) Wire(c *Codec) {
@@ -41,6 +47,7 @@ func (o *Issue) Wire(c *Codec) {
 	codeUnlessZero(c, &o.Lifetime, "\xfd", WireDuration)
 	c.Marker(&o.UsesRSA, "\xfc")
 	wire.MarkedList(c, &o.ExtraNames, "\xfb", func() { wire.Strings(c, &o.ExtraNames, MaxExtraNames, MaxDNSNameLength) })
+	c.Marker(&o.LimitsBackdating, "\xfa")
 	codeNameAndOptions(c, &o.Name, &o.Options)
 	c.String(&o.Address, MaxAddressLength)
 	c.Bytes(&o.PublicKeyInfo, MaxPublicKeyInfoLength)

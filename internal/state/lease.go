@@ -114,7 +114,7 @@ func (t *transaction) extendLease(r *leaseRequest) {
 	extendAge(&target.LeaseEnd, endAge)
 	if issue, isIssue := r.Operation.(*schema.Issue); isIssue {
 		t.chooseTerms(issue, host, r.grant)
-		t.issuance = t.makeShorterIssuance(r.lifetime)
+		t.issuance = t.makeIssuanceForRequest(issue, r.lifetime)
 		t.addCertificate(target, issuedCertificate{t.getNextIndex(), t.issuance.NotAfter, t.seal.Age + r.lifetime})
 	}
 	t.updateLeasedEndpoint(r, endAge)

@@ -19,9 +19,32 @@ const (
 	renewalGrowth = 4
 )
 
-// chooseLifetime returns NotAfter minus NotBefore of the certificate for issue.
+// chooseLifetime returns NotAfter minus NotBefore of the certificate for issue, plus its start delay.
 func (t *transaction) chooseLifetime(r *leaseRequest, issue *schema.Issue) time.Duration {
+	if delay := t.computeStartDelay(issue); delay > 0 && issue.Lifetime != 0 {
+		limit := t.cluster.Parameters.CertificateLifetime
+		return min(t.computePreferredLifetime(r, issue)+delay, limit, cmp.Or(r.grant.MaxLifetime, limit))
+	}
 	return max(t.computePreferredLifetime(r, issue), t.computeMinLifetime())
+}
+
+// computeStartDelay returns the whole seconds by which LimitsBackdating moves NotBefore.
+func (t *transaction) computeStartDelay(issue *schema.Issue) time.Duration {
+	if !issue.LimitsBackdating {
+		return 0
+	}
+	return max(0, t.cluster.Parameters.MaxClockSkew-schema.LimitedBackdating+time.Second-1).Truncate(time.Second)
+}
+
+// makeIssuanceForRequest takes the result of chooseLifetime. A start delay never moves NotAfter, so the certificate ends
+// one skew bound before the age until which it can be revoked, as every other does.
+func (t *transaction) makeIssuanceForRequest(issue *schema.Issue, lifetime time.Duration) schema.Issuance {
+	delay := t.computeStartDelay(issue)
+	if delay == 0 {
+		return t.makeShorterIssuance(lifetime)
+	}
+	start := t.makeIssuance().NotBefore
+	return schema.Issuance{NotBefore: start + toMilliseconds(delay), NotAfter: truncateToSecond(start + toMilliseconds(lifetime))}
 }
 
 func (t *transaction) computeMinLifetime() time.Duration {
@@ -81,8 +104,11 @@ func (t *transaction) computePreferredLifetime(r *leaseRequest, issue *schema.Is
 	return min(lifetime.Truncate(time.Second), limit)
 }
 
-// checkWorkloadRules refuses a namespace, a lifetime or a key type that the state version lacks.
+// checkWorkloadRules refuses a namespace, a validity or a key type that the state version lacks.
 func (t *transaction) checkWorkloadRules(request *VerifiedRequest) *schema.Refusal {
+	if issue, isIssue := request.Operation.(*schema.Issue); isIssue && issue.LimitsBackdating && !t.rules.HasLimitedBackdating {
+		return schema.Refuse(schema.Conflict, "limited backdating needs state version 5")
+	}
 	if t.rules.HasNamespaces && t.rules.HasShorterLifetimes && t.rules.CertifiesP521 {
 		return nil
 	}

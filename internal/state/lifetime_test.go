@@ -48,6 +48,34 @@ func TestLifetimeIsTheLeastOfTheRequestTheGrantAndTheCluster(t *testing.T) {
 	h.requireModelAgrees()
 }
 
+func TestLimitedBackdatingMovesOnlyTheStartOfACertificate(t *testing.T) {
+	t.Parallel()
+	const clusterLifetime = 8 * time.Hour
+	makeIssue := func(instance string, lifetime time.Duration) *schema.Issue {
+		issue := makeServiceIssue("web-shop", instance, "")
+		issue.Lifetime, issue.LimitsBackdating = lifetime, true
+		return issue
+	}
+	for _, c := range []struct{ skew, requested, expectedBackdating, expectedLifetime time.Duration }{
+		{time.Minute, time.Hour, time.Minute, time.Hour},
+		{5 * time.Minute, time.Hour, 2 * time.Minute, time.Hour},
+		{90 * time.Minute, time.Hour, 2 * time.Minute, time.Hour},
+		{5 * time.Minute, 24 * time.Hour, 2 * time.Minute, clusterLifetime - 3*time.Minute},
+		{5 * time.Minute, 0, 2 * time.Minute, clusterLifetime - 3*time.Minute},
+	} {
+		h := newServingHarness(t, func(parameters *schema.Parameters) {
+			parameters.CertificateLifetime, parameters.MaxClockSkew = clusterLifetime, c.skew
+		})
+		h.accept(h.sign("h1", makeIssue("a", c.requested)))
+		entry := testutil.Must(schema.ParseEntry(h.last.Entries[0])).(*schema.CertificateEntry)
+		requireEqual(t, fmt.Sprintf("logged flag for %+v", c), entry.Request.Operation.(*schema.Issue).LimitsBackdating, true)
+		requireEqual(t, fmt.Sprintf("start for %+v", c), entry.NotBefore, truncateToSecond(h.now-toMilliseconds(c.expectedBackdating)))
+		requireEqual(t, fmt.Sprintf("lifetime for %+v", c), toDuration(entry.NotAfter-entry.NotBefore), c.expectedLifetime)
+	}
+	h := newServingHarness(t, useVersion4)
+	h.refuse(schema.Conflict, "needs state version 5", h.sign("h1", makeIssue("a", 0)))
+}
+
 // useSmallSkew allows the shortest lifetime.
 func useSmallSkew(parameters *schema.Parameters) {
 	parameters.MaxClockSkew = schema.MinCertificateLifetime / 5

@@ -119,6 +119,8 @@ type Rules struct {
 	// A certificate stays revocable until both the age and the time have passed it, and a correction of the clocks revokes
 	// those that the wrong time had passed.
 	SurvivesClockCorrections bool `since:"5"`
+	// An Issue may set LimitsBackdating.
+	HasLimitedBackdating bool `since:"5"`
 
 	// State version 5: grants and roots.
 

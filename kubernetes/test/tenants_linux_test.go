@@ -80,6 +80,14 @@ func TestRequestsAreRefusedOnlyForWhatTheyAsk(t *testing.T) {
 		c.grantController("--service '*.*'")
 		c.waitForCondition(c.requestPodCertificate(bankShop), issuedCondition)
 	})
+	c.runSubtest("LargeClockSkew", func(c *cluster) {
+		c.requireShell("septet parameters set --max-clock-skew 20m")
+		short := newPod("bank", "short", "shop")
+		short.Spec.Volumes[0].Projected.Sources[0].PodCertificate.MaxExpirationSeconds = new(int32(3600))
+		for _, pod := range []*corev1.Pod{bankShop, c.createPod(short)} {
+			c.waitForCondition(c.requestPodCertificate(pod), issuedCondition)
+		}
+	})
 
 	// A request outlasts the revocation of the controller's key.
 	c.requireShell(`septet host revoke "$cluster"`)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/kubernetes/internal/instances"
 	"github.com/lomafreight/septet/kubernetes/internal/objects"
 	"github.com/lomafreight/septet/schema"
@@ -27,6 +28,8 @@ import (
 const (
 	// minPodLifetime is the least that the API server accepts.
 	minPodLifetime = time.Hour
+	// maxPodBackdating is the most that the API server accepts.
+	maxPodBackdating = 5 * time.Minute
 	// defaultExpirationSeconds is what Kubernetes gives a volume or a request without maxExpirationSeconds.
 	defaultExpirationSeconds = 86400
 	reasonLifetimeTooShort   = "LifetimeTooShort"
@@ -112,12 +115,17 @@ func parsePodKey(pending *objects.PendingRequest) (crypto.PublicKey, error) {
 }
 
 func (podRequests) issueCertificate(ctx context.Context, registry *instances.Registry, request *objects.Request, issue *schema.Issue) (*renewal.Certificate, error) {
+	issue.LimitsBackdating = state.GetRules(registry.GetClient().Head().Seal.StateVersion).HasLimitedBackdating
 	certificate, err := registry.IssueForPod(ctx, getPodKey(request), issue)
 	if err != nil {
 		return nil, err
 	}
 	if lifetime := certificate.Leaf.NotAfter.Sub(certificate.Leaf.NotBefore); lifetime < minPodLifetime {
 		return nil, refuseIf(reasonLifetimeTooShort, fmt.Errorf("the Septet cluster or the grant allows a lifetime of %v, and Kubernetes requires %v", lifetime, minPodLifetime))
+	}
+	if age := time.Since(certificate.Leaf.NotBefore); age >= maxPodBackdating {
+		return nil, &instances.DelayError{Delay: maxCertificateAge, Reason: fmt.Sprintf("the certificate starts %v ago, and Kubernetes accepts %v: check the clocks, "+
+			"and raise Septet's state version to 5 or lower its max-clock-skew", age.Truncate(time.Second), maxPodBackdating)}
 	}
 	return certificate, nil
 }

@@ -37,7 +37,7 @@ import (
 const (
 	// workerCount sustains 1,000 requests a second at a latency of 250 ms.
 	workerCount = 256
-	// maxCertificateAge is how long a certificate is kept for another write. The API server requires a NotBefore within 5 minutes.
+	// maxCertificateAge is how long a certificate is kept for another write. With schema.LimitedBackdating it is below maxPodBackdating.
 	maxCertificateAge = 2 * time.Minute
 	callTimeout       = 30 * time.Second
 	maxMessageLength  = 1024
