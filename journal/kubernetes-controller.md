@@ -52,7 +52,7 @@ revoked controller, which must not be, since a denial is final. So a host now re
 |---|---|
 | Work queues, and the reconciler's requests | round robin by namespace, which also divides the host's rate |
 | `max_instances` | a namespace may hold as many as remain free. The count is the reconciler's, so it includes pending releases and survives a failover |
-| The allowance of released certificates | the same rule, on the certificates that this leader has requested. It starts again at a failover, so a flooding namespace gains up to half of the rest each time |
+| The allowance of released certificates | the same rule, on the certificates that the leaders have requested, whose counts [survive a failover](bugs/authorization/kubernetes-share-resets-at-a-failover.md) |
 | One pod's certificates | 16, then one per 10 s, so that a node cannot use up its pods' namespaces |
 | One pod's Services | 32. Comparing 5,000 would have blocked the loop that sends heartbeats |
 
@@ -85,7 +85,7 @@ A second reading of the election, the join and the RSA issuer found [one bug](bu
 
 - The standby takes over within 2 s if the leader is stopped, 9 s if it dies, and 7 s if it loses its route to the replicas.
 - A namespace gains an instance only while it holds fewer than remain free. The same rule divides six times as many unexpired
-  certificates, counted since the last failover.
+  certificates.
 - If the controller starts while an RSA root cannot sign and the CRLs exceed a ConfigMap, that root's CRL is missing until it can.
 
 ## Open

@@ -30,6 +30,7 @@ metadata: {name: septet-controller}
 rules:
   # The token and the host keys.
   - {apiGroups: [""], resources: [secrets], resourceNames: [septet-controller], verbs: [get, update]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [septet-shares], verbs: [get, patch]}
   - {apiGroups: [coordination.k8s.io], resources: [leases], resourceNames: [septet-controller], verbs: [get, update]}
   # RBAC cannot restrict this verb to a name.
   - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create]}

@@ -42,6 +42,11 @@ apiVersion: v1
 kind: ConfigMap
 metadata: {name: septet-trust-rsa}
 ---
+# The leader keeps each namespace's count of unexpired certificates in it.
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: septet-shares}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: septet-controller}

@@ -227,3 +227,24 @@ func TestEndpointsOutlastTheirLeasesAndAnOutageOfTheAPIServer(t *testing.T) {
 	harness.Check(t, c.patchPodStatus(pod, "10.244.0.1", corev1.ConditionFalse))
 	c.waitForAddresses(shopQuery)
 }
+
+func TestNamespaceKeepsItsCountOfCertificatesThroughAFailover(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	c := startCluster(t, devcluster.Options{})
+	c.installWithoutPods()
+	c.grantController("--service '*.*' --max-instances 2")
+	first := c.startController(1)
+	c.createNamespace("busy", "shop")
+	pod := c.createPod(newPod("busy", "shop", "shop"))
+	for range 6 {
+		c.waitForCondition(c.requestPodCertificate(pod), issuedCondition)
+	}
+	c.waitForCommand(`kubectl -n septet-system get configmap septet-shares -o jsonpath='{.data.certificates\.json}' | jq '[.busy[]] | add' | grep -x 6`)
+	harness.Check(t, first.Stop())
+	c.startController(2)
+	request := c.requestPodCertificate(pod)
+	c.waitForEvent("busy", "namespace busy holds its share of the controller's 12 unexpired certificates")
+	c.requireNoCondition(request)
+}

@@ -260,7 +260,9 @@ func (c *controller) runControllers(ctx context.Context, registry *instances.Reg
 		_, isCurrent := registry.GetClient().RevocationList()
 		return isCurrent
 	}}
-	tasks := []func(context.Context) error{podController.Run, publisher.Run}
+	checkpointer := &instances.Checkpointer{Registry: registry, Client: c.client, Namespace: c.Namespace, Logger: c.Logger}
+	checkpointer.Synchronize(ctx)
+	tasks := []func(context.Context) error{podController.Run, publisher.Run, checkpointer.Run}
 	if c.certManagerRequests != nil {
 		tasks = append(tasks, (&reissue.Controller{Requests: c.certManagerRequests, GetList: c.source.GetList, Client: c.client, Logger: c.Logger}).Run)
 	}

@@ -1,11 +1,14 @@
 package instances
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	corev1 "k8s.io/api/core/v1"
 
 	"github.com/lomafreight/septet/internal/testing/testutil"
 )
@@ -34,6 +37,41 @@ func TestNamespaceReservesOnlyAsManyCertificatesAsRemainFree(t *testing.T) {
 	requireReserved("a", 8*time.Hour, time.Hour, 50)
 	if len(certificates.countsByMinute) != 1 {
 		t.Errorf("%d minutes are stored, expected 1", len(certificates.countsByMinute))
+	}
+}
+
+func TestFloodingNamespaceGainsNothingAtAFailover(t *testing.T) {
+	const lifetime, capacity = 8 * time.Hour, 100
+	certificates := new(allowance)
+	countReserved := func(elapsed time.Duration) (count int) {
+		successor := new(allowance)
+		successor.importCounts(certificates.exportCounts(lifetime), testStart.Add(elapsed))
+		for certificates = successor; certificates.reserve("flood", testStart.Add(elapsed), lifetime, capacity) != nil; {
+			count++
+		}
+		return count
+	}
+	for _, step := range []struct {
+		elapsed       time.Duration
+		expectedCount int
+	}{{0, 50}, {time.Minute, 0}, {time.Hour, 0}, {lifetime, 0}, {lifetime + lifetime/bucketsPerLifetime + 2*time.Minute, 50}} {
+		if count := countReserved(step.elapsed); count != step.expectedCount {
+			t.Errorf("after a failover at %v the namespace has reserved %d, expected %d", step.elapsed, count, step.expectedCount)
+		}
+	}
+}
+
+func TestCheckpointKeepsTheLargestNamespacesAndFitsAConfigMap(t *testing.T) {
+	const lifetime, namespaceCount = time.Hour, maxCheckpointNamespaces + 500
+	var certificates allowance
+	for index := range namespaceCount {
+		for minute := range int64(61) {
+			certificates.addCount(fmt.Sprintf("%063d", index), testStart.Unix()/60+minute, 1000+index)
+		}
+	}
+	counts := certificates.exportCounts(lifetime)
+	if length := len(testutil.Must(json.Marshal(counts))); length > corev1.MaxSecretSize/2 || counts[fmt.Sprintf("%063d", namespaceCount-1)] == nil {
+		t.Errorf("the checkpoint has %d bytes and %d namespaces, expected half a ConfigMap at most, with the largest namespace", length, len(counts))
 	}
 }
 

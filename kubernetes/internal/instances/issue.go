@@ -42,7 +42,7 @@ type DelayError struct {
 
 func (e *DelayError) Error() string { return e.Reason }
 
-// An allowance counts the unexpired certificates that this leader has requested for each namespace.
+// An allowance counts the unexpired certificates that the leaders have requested for each namespace.
 type allowance struct {
 	budget fairshare.Budget[string]
 	// countsByMinute has those that expire in each Unix minute. None is left before firstMinute.
@@ -50,8 +50,7 @@ type allowance struct {
 	firstMinute    int64
 }
 
-// reserve returns nil if namespace holds as many certificates as remain free.
-func (a *allowance) reserve(namespace string, now time.Time, lifetime time.Duration, capacity int) (cancel func()) {
+func (a *allowance) releaseExpired(now time.Time) {
 	currentMinute := now.Unix() / 60
 	for ; a.firstMinute < currentMinute && len(a.countsByMinute) > 0; a.firstMinute++ {
 		for holder, count := range a.countsByMinute[a.firstMinute] {
@@ -60,17 +59,27 @@ func (a *allowance) reserve(namespace string, now time.Time, lifetime time.Durat
 		delete(a.countsByMinute, a.firstMinute)
 	}
 	a.firstMinute = currentMinute
-	if !a.budget.Reserve(namespace, 1, capacity) {
-		return nil
-	}
-	minute := now.Add(lifetime).Unix() / 60
+}
+
+// addCount records the expiry of certificates that the budget has granted.
+func (a *allowance) addCount(namespace string, minute int64, count int) {
 	if a.countsByMinute == nil {
 		a.countsByMinute = map[int64]map[string]int{}
 	}
 	if a.countsByMinute[minute] == nil {
 		a.countsByMinute[minute] = map[string]int{}
 	}
-	a.countsByMinute[minute][namespace]++
+	a.countsByMinute[minute][namespace] += count
+}
+
+// reserve returns nil if namespace holds as many certificates as remain free.
+func (a *allowance) reserve(namespace string, now time.Time, lifetime time.Duration, capacity int) (cancel func()) {
+	a.releaseExpired(now)
+	if !a.budget.Reserve(namespace, 1, capacity) {
+		return nil
+	}
+	minute := now.Add(lifetime).Unix() / 60
+	a.addCount(namespace, minute, 1)
 	return func() {
 		if counts := a.countsByMinute[minute]; counts[namespace] > 0 {
 			counts[namespace]--
