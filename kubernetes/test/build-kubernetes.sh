@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: build-kubernetes.sh OUTPUT_DIRECTORY
 # Builds the Kubernetes programs of the release that the controller's k8s.io/api belongs to, from their Go modules. With
-# OUTPUT_DIRECTORY first in PATH, the tests use them, and so the newest version of PodCertificateRequest.
+# OUTPUT_DIRECTORY first in PATH, the tests use them, and so the newest version of PodCertificateRequest and streamed lists.
 set -euo pipefail
 
 mkdir -p "${1:?Usage: build-kubernetes.sh OUTPUT_DIRECTORY}"
@@ -22,3 +22,5 @@ for library in $libraries; do
 done
 CGO_ENABLED=0 go build -mod=mod -o "$output_directory/" -ldflags "-s -w -X k8s.io/component-base/version.gitVersion=$release" \
 	k8s.io/kubernetes/cmd/{kube-apiserver,kube-controller-manager,kube-proxy,kube-scheduler,kubectl,kubelet}
+# The API server streams lists only with a recent etcd, and pages them otherwise.
+CGO_ENABLED=0 go build -mod=mod -o "$output_directory/etcd" -ldflags "-s -w" go.etcd.io/etcd/server/v3
