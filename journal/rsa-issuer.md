@@ -86,13 +86,13 @@ The encrypted shares stay in the log, so a member's signing key of that day is a
 
 A dealer or a parent CA is outside the five promises. Putting the root in every bundle would have extended that to the whole fleet, so a workload opts in.
 
-Under a company's CA the bundle has that CA's root, so `rsa retire` does not end trust while a successor is under the same anchor.
+Under a company's CA the bundle at first had that CA's root, so `rsa retire` did not end trust while a successor is under the same anchor.
 
 | Option | Result |
 |---|---|
 | The RSA root's own certificate as the anchor | Retirement would be final, but OpenSSL needs `-partial_chain` for that, which libpq and nginx do not set. |
-| The dealer's self-signed certificate as the anchor, and the CA's chain only for outside stores | Would work if the CA keeps the subject and the key identifier, and would take the CA out of the workloads' trust. Not built: it needs a second certificate in the bundle, and a test with each TLS library, which must prefer its store to the presented chain. |
-| **State it in the trust model** | Chosen. A retired root's CRL leaves `crl.pem`, so a peer that checks CRLs rejects it at once. |
+| The dealer's self-signed certificate as the anchor, and the CA's chain only for outside stores | [Chosen for state version 5](bugs/roots/grants-company-crl-extends-rsa-trust.md). The CA must keep the subject and the key identifier. |
+| State it in the trust model | Chosen at first. A retired root's CRL leaves `crl.pem`, so a peer that checks CRLs rejects it at once. |
 
 ## Further names
 
@@ -159,5 +159,4 @@ The healthy case was not run beside them, so the flood's own part of the two mis
 
 - Nobody has compared the code with the text of the paper.
 - Time `healthy` and `rsa-flood` alternately on a quiet host.
-- The self-signed anchor under a company's CA, as above.
 - A healthy cluster computes seven shares where five suffice. Asking five first would give 40% more capacity, and a retry after each silent member.

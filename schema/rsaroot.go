@@ -69,7 +69,8 @@ func (i *RSAIssuer) Wire(c *Codec) {
 type RSARoot struct {
 	ID     RSARootID
 	Status RootStatus
-	// Chain holds its DER certificate, then those of the CAs above it, up to a self-signed one.
+	// Chain holds its DER certificate, then those of the CAs above it, up to a self-signed one, which workloads trust.
+	// From state version 5 on, `septet rsa certify` puts the root's own self-signed certificate in place of that.
 	Chain [][]byte
 }
 

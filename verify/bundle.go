@@ -37,6 +37,7 @@ type Root struct {
 	ID     schema.RootID
 	Status schema.RootStatus
 	// RSAID, unless 0, takes the place of ID. Parents then has the certificates of the CAs above the root, the nearest first.
+	// The last is the anchor: from state version 5 on, the root's own self-signed certificate in place of the top CA's.
 	RSAID   schema.RSARootID
 	Parents []*x509.Certificate
 }
@@ -46,6 +47,8 @@ type ExtraRoot struct {
 	*x509.Certificate
 	Name           string
 	RevocationList *x509.RevocationList
+	// IsAboveRSARoot is set if whoever trusts the certificate thereby trusts one of the bundle's RSA roots.
+	IsAboveRSARoot bool
 }
 
 // InitialBundle returns the bundle that is in force until the first rotation or extra root, or nil
@@ -87,6 +90,7 @@ func (c *Chain) VerifyBundle(encoded []byte, receipt *schema.Receipt) (*Bundle, 
 	}
 	for i := range decoded.ExtraRoots {
 		if root, err := ParseExtraRoot(&decoded.ExtraRoots[i]); err == nil {
+			root.IsAboveRSARoot = slices.ContainsFunc(bundle.RSARoots, func(rsaRoot Root) bool { return rsaRoot.IsBelow(root.Certificate) })
 			bundle.ExtraRoots = append(bundle.ExtraRoots, root)
 		}
 	}
@@ -121,12 +125,17 @@ func (b *Bundle) ListTrustedRoots() []Root {
 	return slices.DeleteFunc(slices.Clone(b.Roots), func(root Root) bool { return root.Status == schema.RootRetired })
 }
 
-// ListCertificates returns what a workload trusts: the trusted roots, the extra roots, and with TrustsRSA the anchors of the RSA roots.
+// ListTrustedExtraRoots omits the CAs above an RSA root, unless TrustsRSA is set.
+func (b *Bundle) ListTrustedExtraRoots() []ExtraRoot {
+	return slices.DeleteFunc(slices.Clone(b.ExtraRoots), func(root ExtraRoot) bool { return root.IsAboveRSARoot && !b.TrustsRSA })
+}
+
+// ListCertificates returns what a workload trusts: the trusted roots and extra roots, and with TrustsRSA the anchors of the RSA roots.
 func (b *Bundle) ListCertificates() (certificates []*x509.Certificate) {
 	for _, root := range b.ListTrustedRoots() {
 		certificates = append(certificates, root.Certificate)
 	}
-	for _, root := range b.ExtraRoots {
+	for _, root := range b.ListTrustedExtraRoots() {
 		certificates = append(certificates, root.Certificate)
 	}
 	for _, root := range b.RSARoots {

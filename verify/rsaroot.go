@@ -32,6 +32,13 @@ func (r *Root) ListIntermediates() []*x509.Certificate {
 	return append([]*x509.Certificate{r.Certificate}, r.Parents...)[:len(r.Parents)]
 }
 
+// IsBelow reports whether authority has signed a certificate in the chain of r.
+func (r *Root) IsBelow(authority *x509.Certificate) bool {
+	return slices.ContainsFunc(append([]*x509.Certificate{r.Certificate}, r.Parents...), func(certificate *x509.Certificate) bool {
+		return bytes.Equal(certificate.RawIssuer, authority.RawSubject) && certificate.CheckSignatureFrom(authority) == nil
+	})
+}
+
 // GetRSAIssuer is for an element of Bundle.RSARoots.
 func (r *Root) GetRSAIssuer() schema.RSAIssuer {
 	return schema.RSAIssuer{Root: r.RSAID, Name: string(r.RawSubject), KeyID: string(r.SubjectKeyId), Modulus: string(r.PublicKey.(*rsa.PublicKey).N.Bytes())}

@@ -97,12 +97,13 @@ func mergeStoredRoots(held *verify.Bundle, version int64, roots []*x509.Certific
 			stored.Roots = append(stored.Roots, held.ListTrustedRoots()[index])
 			continue
 		}
+		isCertificate := func(root verify.ExtraRoot) bool { return root.Equal(certificate) }
 		rsaRoots := slices.DeleteFunc(slices.Clone(held.RSARoots), func(root verify.Root) bool { return !root.GetAnchor().Equal(certificate) })
-		if stored.RSARoots = append(stored.RSARoots, rsaRoots...); len(rsaRoots) > 0 && !slices.ContainsFunc(held.ListCertificates(), certificate.Equal) {
+		if stored.RSARoots = append(stored.RSARoots, rsaRoots...); len(rsaRoots) > 0 && !slices.ContainsFunc(held.ExtraRoots, isCertificate) {
 			continue
 		}
 		root := verify.ExtraRoot{Certificate: certificate}
-		if index = slices.IndexFunc(held.ExtraRoots, func(root verify.ExtraRoot) bool { return root.Equal(certificate) }); index >= 0 {
+		if index = slices.IndexFunc(held.ExtraRoots, isCertificate); index >= 0 {
 			root = held.ExtraRoots[index]
 		} else if !keepsUnknownRoots {
 			continue

@@ -103,12 +103,15 @@ func newRootAddCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}, &signingFlags{role: adminRole, rebuildsIfSuperseded: true}, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
 		operation, err := loadExtraRoot(arguments[0], certificatePath, listPath)
-		if err != nil || listPath == "" {
-			return operation, invalidInput(err)
+		if err != nil {
+			return nil, invalidInput(err)
 		}
 		current, err := s.readLatestPublication(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if err := checkNotAboveRSARoot(&operation.ExtraRoot, current.Bundle); err != nil || listPath == "" {
+			return operation, err
 		}
 		return operation, checkListOrder(&operation.ExtraRoot, current.Bundle)
 	})

@@ -101,6 +101,9 @@ func newRSACertifyCommand() *cobra.Command {
 		if err != nil {
 			return nil, invalidInput(err)
 		}
+		if err := s.confineCertification(ctx, output, arguments[0], operation); err != nil {
+			return nil, err
+		}
 		operation.Delay = delay
 		if operation.Root, err = s.findDealtKey(ctx, output, arguments[0]); err != nil {
 			return nil, err

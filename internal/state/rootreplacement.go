@@ -60,7 +60,7 @@ func (t *transaction) planReplaceRoot() (effect, *schema.Refusal) {
 
 // replaceRoot also starts the ceremony that erases the other key of a rotation.
 func (t *transaction) replaceRoot() {
-	t.editBundle()
+	t.retainRSAParents(func(schema.RSARootID) bool { return false })
 	roots := t.editRoots()
 	keyedRoots, keyID := roots.listKeyedRoots(), roots.getKeyID(roots.Issuers[len(roots.Issuers)-1].Root)
 	key := t.ceremony.Active.FindRootGroup(keyID).PublicKey

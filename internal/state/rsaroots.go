@@ -299,8 +299,27 @@ func (t *transaction) activateRSARoot(id schema.RSARootID) {
 }
 
 func (t *transaction) retireRSARoot(id schema.RSARootID) {
-	t.editBundle()
-	t.editRoots().retainRSARoots(func(other schema.RSARootID) bool { return other != id })
+	isKept := func(other schema.RSARootID) bool { return other != id }
+	t.retainRSAParents(isKept)
+	t.editRoots().retainRSARoots(isKept)
+}
+
+// retainRSAParents removes each extra root that is only in the chains of RSA roots that are not kept. Until now only the workloads
+// that trust RSA roots have had it, and through it every workload would trust the retired ones.
+func (t *transaction) retainRSAParents(isKept func(schema.RSARootID) bool) {
+	bundle := t.editBundle()
+	bundle.ExtraRoots = slices.DeleteFunc(bundle.ExtraRoots, func(extra schema.ExtraRoot) bool {
+		isAboveRetired := false
+		for _, root := range bundle.RSARoots {
+			if slices.ContainsFunc(root.Chain, func(der []byte) bool { return bytes.Equal(der, extra.Certificate) }) {
+				if isKept(root.ID) {
+					return false
+				}
+				isAboveRetired = true
+			}
+		}
+		return isAboveRetired && t.rules.AnchorsRSARoots
+	})
 }
 
 // advanceRSARoots runs at the end of a batch.

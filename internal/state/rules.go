@@ -130,6 +130,8 @@ type Rules struct {
 	RequiresTerms bool `since:"5"`
 	// The modulus of an RSA root or JWT key leaves a fingerprint, so that it is never added again.
 	KeepsModulusFingerprints bool `since:"5"`
+	// The chain of an RSA root may end with its own self-signed certificate. An extra root in a chain retires with the last such RSA root.
+	AnchorsRSARoots bool `since:"5"`
 
 	// State version 5: batches and outcomes.
 

@@ -138,10 +138,12 @@ func load(readText textReader, directory string, chain *verify.Chain) (*renewal.
 	if credential.Leaf.SignatureAlgorithm != x509.SHA256WithRSA {
 		credential.Intermediates = nil
 	}
-	last := credential.ListChain()[len(credential.Intermediates)]
-	index := slices.IndexFunc(roots, func(root *x509.Certificate) bool { return bytes.Equal(root.RawSubject, last.RawIssuer) })
+	presented := credential.ListChain()
+	index := slices.IndexFunc(roots, func(root *x509.Certificate) bool {
+		return slices.ContainsFunc(presented, func(issued *x509.Certificate) bool { return bytes.Equal(root.RawSubject, issued.RawIssuer) })
+	})
 	if index < 0 {
-		return nil, fmt.Errorf("%s lacks the cluster's root certificate %q", bundlePath, last.Issuer)
+		return nil, fmt.Errorf("%s lacks the cluster's root certificate %q", bundlePath, credential.Leaf.Issuer)
 	}
 	credential.Root = append(slices.Clone(credential.Intermediates), roots[index])[0]
 	switch credential.Key, err = readKey(readText, keyPath); {

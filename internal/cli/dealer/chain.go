@@ -34,6 +34,23 @@ func (o *Output) BuildCertification(certificates []*x509.Certificate, now time.T
 	return operation, nil
 }
 
+// AnchorCertification replaces the top CA in the chain of operation by anchor, the dealer's self-signed certificate. Workloads then
+// trust only the dealt key, so they need no CRL of the CAs above it, and reject its certificates once it is retired.
+func (o *Output) AnchorCertification(operation *schema.CertifyRSARoot, anchor *x509.Certificate) error {
+	switch {
+	case !thresholdrsa.MakeRSAKey(o.Dealing.Modulus).Equal(anchor.PublicKey) || anchor.CheckSignatureFrom(anchor) != nil:
+		return fmt.Errorf("the certificate of %q is not the dealer's self-signed one", anchor.Subject)
+	case !bytes.Equal(anchor.RawSubject, operation.Name):
+		return fmt.Errorf("the CA has changed the subject of the request, expected %q in the same encoding", anchor.Subject)
+	case !bytes.Equal(anchor.SubjectKeyId, operation.KeyID):
+		return fmt.Errorf("the CA has set the subject key identifier %x, expected the requested %x", operation.KeyID, anchor.SubjectKeyId)
+	}
+	operation.Chain[len(operation.Chain)-1] = anchor.Raw
+	operation.NotBefore = max(operation.NotBefore, schema.TimestampOf(anchor.NotBefore))
+	operation.NotAfter = min(operation.NotAfter, schema.TimestampOf(anchor.NotAfter))
+	return nil
+}
+
 func (o *Output) buildChain(certificates []*x509.Certificate, now time.Time) ([]*x509.Certificate, error) {
 	index := slices.IndexFunc(certificates, func(c *x509.Certificate) bool { return thresholdrsa.MakeRSAKey(o.Dealing.Modulus).Equal(c.PublicKey) })
 	if index < 0 {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -79,10 +80,12 @@ func Deal(plan *Plan, key *rsa.PrivateKey, now time.Time, validity time.Duration
 
 func (o *Output) signCertificateAndRequest(key *rsa.PrivateKey, now time.Time, validity time.Duration) (err error) {
 	fingerprint := sha256.Sum256(o.Dealing.Modulus)
+	// A CA that ignores the requested key identifier usually derives this one, by RFC 5280, section 4.2.1.2.
+	keyID := sha1.Sum(x509.MarshalPKCS1PublicKey(&key.PublicKey))
 	suffixes, networks := o.Permitted.Split()
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: fmt.Sprintf("Septet RSA root %x", fingerprint[:16])}, NotBefore: now.Add(-backdating), NotAfter: now.Add(validity),
-		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true,
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true, SubjectKeyId: keyID[:],
 		URIs: []*url.URL{{Scheme: "spiffe", Host: o.Domain}}, PermittedDNSDomainsCritical: true, PermittedDNSDomains: append([]string{o.Domain}, suffixes...),
 	}
 	for _, network := range networks {

@@ -95,7 +95,7 @@ func (l *List) IsSerialRevoked(serial int64) bool {
 // ListAll returns the CRL of every root of the list's bundle that has one: the extra roots included, and the RSA roots if it trusts them.
 func (l *List) ListAll() []*x509.RevocationList {
 	lists := l.listOwn()
-	for _, root := range l.Bundle.ExtraRoots {
+	for _, root := range l.Bundle.ListTrustedExtraRoots() {
 		if root.RevocationList != nil {
 			lists = append(lists, root.RevocationList)
 		}
