@@ -75,7 +75,7 @@ func TestLargeProcessIsWithdrawnWithinTheBudgetAndDelaysNoOther(t *testing.T) {
 	h.execute()
 	requireEqual(t, "withdrawn count after two batches", h.countWithdrawn(), count+1)
 	requireEqual(t, "backlog", h.getView().HasQueuedEndpoints(), false)
-	h.checkIncarnations()
+	h.checkInvariants()
 }
 
 // A visit reads every registration of its instance, so each of these processes could take a whole batch.
@@ -114,7 +114,7 @@ func TestProcessesThatShareInstancesDelayNoOtherHost(t *testing.T) {
 		h.execute()
 	}
 	requireEqual(t, "backlog after the mark of all processes", h.getView().HasQueuedEndpoints(), false)
-	h.checkIncarnations()
+	h.checkInvariants()
 }
 
 func listIndexes(count int) []uint32 {

@@ -25,6 +25,9 @@ const (
 	testStart    schema.Timestamp = 1_800_000_000_000
 )
 
+// Up to maxCheckedLeafCount leaves, the harness checks the invariants after each batch.
+const maxCheckedLeafCount = 300
+
 // testLeafKey is the SubjectPublicKeyInfo of the P-256 base point.
 var testLeafKey, _ = hex.DecodeString("3059301306072a8648ce3d020106082a8648ce3d03010703420004" +
 	"6b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c296" +
@@ -193,6 +196,9 @@ func (h *harness) execute(requests ...*schema.Request) []Outcome {
 	h.requireNoError(err)
 	h.replayInStages(before)
 	h.checkConsumers(before)
+	if h.getView().CountLeaves() <= maxCheckedLeafCount {
+		h.requireNoError(h.machine.CheckInvariants())
+	}
 	h.history = append(h.history, h.last.Entries)
 	return h.last.Outcomes
 }

@@ -48,15 +48,19 @@ func (h *hostIncarnations) isDown() bool { return h.LiveCount == 0 && h.MarkInde
 
 // setHostLiveness updates record, which the caller then stores, and its leaf in nametrie.DownHostService.
 func (t *transaction) setHostLiveness(record *host, liveCount uint32, markIndex int64) {
-	wasDown, name := record.isDown(), schema.InstanceName{Service: nametrie.DownHostService, Instance: record.Name}
+	wasDown := record.isDown()
 	record.LiveCount, record.MarkIndex = liveCount, markIndex
 	switch {
 	case record.isDown() == wasDown:
 	case wasDown:
-		t.names.deleteName(name)
+		t.names.deleteName(record.makeDownEndpoint().InstanceName)
 	default:
-		t.storeEndpoint(&schema.Endpoint{InstanceName: name, Address: record.Name, Datacenter: record.Datacenter})
+		t.storeEndpoint(record.makeDownEndpoint())
 	}
+}
+
+func (h *host) makeDownEndpoint() *schema.Endpoint {
+	return &schema.Endpoint{InstanceName: schema.InstanceName{Service: nametrie.DownHostService, Instance: h.Name}, Address: h.Name, Datacenter: h.Datacenter}
 }
 
 func makeIncarnationIDKey(id schema.IncarnationID) trie.Key {
@@ -109,7 +113,11 @@ func (t *transaction) loadOwnIncarnation(author *host, id schema.IncarnationID) 
 // storeIncarnation stores record and the leaf that its process watches.
 func (t *transaction) storeIncarnation(record *registry.Incarnation) {
 	t.storeRecord(registry.MakeIncarnationKey(record.Index), record)
-	t.storeEndpoint(nametrie.IncarnationStatus{Index: record.Index, IsDown: record.Status == registry.Down, Revision: record.Revision}.MakeEndpoint(record.ID))
+	t.storeEndpoint(makeIncarnationEndpoint(record))
+}
+
+func makeIncarnationEndpoint(record *registry.Incarnation) *schema.Endpoint {
+	return nametrie.IncarnationStatus{Index: record.Index, IsDown: record.Status == registry.Down, Revision: record.Revision}.MakeEndpoint(record.ID)
 }
 
 // unlinkIncarnation deletes all that leads from a name or an ID to record.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -32,36 +31,6 @@ func (h *harness) signRandomProcessRequest(random *rand.Rand, processes []*testP
 	default:
 		return p.signRelease(instance)
 	}
-}
-
-// checkIncarnations compares the records that refer to each other.
-func (h *harness) checkIncarnations() {
-	h.Helper()
-	records, liveCounts, registrationCount := h.getView().records, map[string]uint32{}, 0
-	for _, value := range records.Subtree(kindIncarnation.prefix()).All() {
-		record := decodeRecord[registry.Incarnation](value)
-		if record.Status == registry.Live {
-			liveCounts[record.Host]++
-		} else if records.Subtree(registry.GetRegistrationPrefix(record.Index)).Len() == 0 {
-			h.Fatalf("incarnation %d is down, and stays without a registration", record.ID)
-		}
-	}
-	for _, value := range records.Subtree(kindHost.prefix()).All() {
-		record := decodeRecord[host](value)
-		requireEqual(h, "live count of "+record.Name, record.LiveCount, liveCounts[record.Name])
-	}
-	for key, value := range records.Subtree(kindInstance.prefix()).All() {
-		target := decodeInstance(key, value)
-		for _, lease := range target.Registrations.listElements() {
-			owner, _ := loadIncarnation(records, lease.Index)
-			requireEqual(h, "host of a registration of "+target.Name.String(), owner.Host, target.Host)
-			registration, _ := loadRecord[registry.Registration](records, registry.MakeRegistrationKey(lease.Index, key))
-			requireEqual(h, "name of a registration", registration.Name, target.Name)
-			registrationCount++
-		}
-	}
-	requireEqual(h, "number of registrations", h.countRecordsOfKinds(kindRegistration), registrationCount)
-	requireEqual(h, "number of references", h.countRecordsOfKinds(kindProcess, kindIncarnationID), 2*h.countRecordsOfKinds(kindIncarnation))
 }
 
 // The model derives every leaf, with indexes and revisions, from the log alone. The follower is restored from snapshots.
@@ -98,7 +67,7 @@ func TestRandomProcessesMatchTheIndependentModel(t *testing.T) {
 				}
 				random.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
 				h.execute(batch...)
-				h.checkIncarnations()
+				h.checkInvariants()
 			}
 			h.requireModelAgrees()
 		})

@@ -118,9 +118,17 @@ func (h *host) listMarks() []sender {
 // storeDownLeaf tells a sender that is marked down so, through its name syncs. From the host's first incarnation on,
 // which clears no mark of a sender, only its incarnations say whether it is down.
 func (t *transaction) storeDownLeaf(record *host, marked sender) {
-	if marked.DownIndex != 0 && !record.Revoked && !record.HasOpened {
-		t.storeEndpoint(&schema.Endpoint{InstanceName: nametrie.GetDownSenderName(record.Key, marked.ID), Address: record.Name, Datacenter: record.Datacenter})
+	if endpoint := record.findDownSenderEndpoint(marked); endpoint != nil {
+		t.storeEndpoint(endpoint)
 	}
+}
+
+// findDownSenderEndpoint returns nil if marked has no leaf.
+func (h *host) findDownSenderEndpoint(marked sender) *schema.Endpoint {
+	if marked.DownIndex == 0 || h.Revoked || h.HasOpened {
+		return nil
+	}
+	return &schema.Endpoint{InstanceName: nametrie.GetDownSenderName(h.Key, marked.ID), Address: h.Name, Datacenter: h.Datacenter}
 }
 
 func (t *transaction) deleteDownLeaf(record *host, marked sender) {

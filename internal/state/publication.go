@@ -73,6 +73,17 @@ func (o *origin) derivePublication(index int64, issuance schema.Issuance, roots 
 	return publication, nil
 }
 
+// deriveLatestPublication returns the Publication that the records determine, or nil if they have none.
+func (v *View) deriveLatestPublication() (*Publication, error) {
+	list := v.cluster.RevocationList
+	if list == nil {
+		return nil, nil
+	}
+	revocations := &blockBuilder{records: newOverlay(v.records)}
+	revocations.updateBlocks(nil, nil)
+	return v.origin.derivePublication(list.Index, list.Entry.Issuance, v.cluster.getRoots(), revocations)
+}
+
 // appendPublication first deletes the revocation records that have expired.
 func (t *transaction) appendPublication() {
 	revocations := &blockBuilder{records: t.records, age: t.seal.Age, time: t.makeIssuance().NotBefore}

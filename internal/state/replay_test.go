@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -99,34 +98,14 @@ func (h *harness) signRandomRequest(random *rand.Rand, hostKeys []string) *schem
 	}
 }
 
-// checkInvariants compares the leases with the hosts' counts and with the name trie.
+// checkInvariants also requires that no instance is overdue, which holds unless a batch has exhausted its expiry budget.
 func (h *harness) checkInvariants() {
-	view, leases := h.getView(), map[string]uint32{}
+	h.Helper()
+	h.requireNoError(errors.Join(h.machine.CheckInvariants(), h.follower.CheckInvariants()))
+	view := h.getView()
 	for _, value := range view.records.Subtree(kindInstance.prefix()).All() {
-		record := decodeRecord[instance](value)
-		leases[record.Host]++
-		isIndexed := slices.Contains(h.machine.indexes.listOwned(record.Host), makeInstanceKey(record.Name))
-		requireEqual(h, "presence in the index of "+record.Name.String(), isIndexed, record.Host != "")
-		endpoint, _ := loadRecord[schema.Endpoint](view.Names(), nametrie.Key(record.Name))
-		requireEqual(h, "address of "+record.Name.String(), endpoint.Address, record.Address)
-		if record.getDeadline() < view.Seal().Age {
+		if record := decodeRecord[instance](value); record.getDeadline() < view.Seal().Age {
 			h.Fatalf("instance %s has deadline %v at age %v", record.Name, record.getDeadline(), view.Seal().Age)
-		}
-	}
-	for _, value := range view.records.Subtree(kindHost.prefix()).All() {
-		record := decodeRecord[host](value)
-		requireEqual(h, "instance count of "+record.Name, record.InstanceCount, leases[record.Name])
-		if count := len(h.machine.indexes.listOwned(record.Name)); count != int(leases[record.Name]) {
-			h.Fatalf("host %s has %d indexed instances, expected its %d leases", record.Name, count, leases[record.Name])
-		}
-		requireEqual(h, "revoked host holds a lease", record.Revoked && record.InstanceCount > 0, false)
-	}
-	for _, value := range view.Names().All() {
-		endpoint := decodeRecord[schema.Endpoint](value)
-		if endpoint.Service == nametrie.RevocationListService {
-			requireEqual(h, "announced CRL", *endpoint, *nametrie.MakeRevocationListEndpoint(view.Publication().Lists[0].Index))
-		} else if _, leased := view.FindInstance(endpoint.InstanceName); !leased && !strings.HasPrefix(endpoint.Service, "_") && !strings.HasSuffix(endpoint.Service, schema.ReplicaSuffix) {
-			h.Fatalf("endpoint %s has no lease", endpoint.InstanceName)
 		}
 	}
 }

@@ -193,14 +193,9 @@ func (r *Restorer) Finish() (*Machine, error) {
 	if err := view.checkCluster(); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
-	if list := view.cluster.RevocationList; list != nil {
-		revocations := &blockBuilder{records: newOverlay(view.records)}
-		revocations.updateBlocks(nil, nil)
-		var err error
-		view.publication, err = r.origin.derivePublication(list.Index, list.Entry.Issuance, view.cluster.getRoots(), revocations)
-		if err != nil {
-			return nil, fmt.Errorf("snapshot: encode the CRL at index %d: %w", list.Index, err)
-		}
+	var err error
+	if view.publication, err = view.deriveLatestPublication(); err != nil {
+		return nil, fmt.Errorf("snapshot: encode the CRL at index %d: %w", view.cluster.RevocationList.Index, err)
 	}
 	view.endpointCount = r.indexes.services.endpointCount
 	return &Machine{view: view, indexes: r.indexes}, nil

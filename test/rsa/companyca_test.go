@@ -40,8 +40,9 @@ func TestWorkloadsDoNotTrustTheCompanyCA(t *testing.T) {
 	runSeptet(cluster, addCompany...).Expect(exitInvalidInput, "is above RSA root")
 
 	retired := issueRSACertificate(t, cluster, "s1")
+	lists := harness.WriteFile(t, t.TempDir()+"/crl.pem", runSeptet(cluster, "crl", "--trust-rsa").Expect(0).Stdout)
 	// As nginx does, this needs a CRL of every CA in the path.
-	harness.Run(t, "openssl", "verify", "-crl_check_all", "-no-CApath", "-CAfile", retired+"/bundle.pem", "-CRLfile", retired+"/crl.pem",
+	harness.Run(t, "openssl", "verify", "-crl_check_all", "-no-CApath", "-CAfile", retired+"/bundle.pem", "-CRLfile", lists,
 		"-untrusted", retired+"/cert.pem", retired+"/cert.pem").Expect(0)
 
 	second := addRoot(t, cluster)

@@ -87,6 +87,9 @@ type Batch struct {
 // Close closes the log.
 func (l *Ledger) Close() error { return l.Log.Close() }
 
+// CheckStateInvariants calls state.Machine.CheckInvariants, and so must not overlap execution.
+func (l *Ledger) CheckStateInvariants() error { return l.machine.CheckInvariants() }
+
 // NeedsSnapshot reports whether the state could not be rebuilt from what is stored. Only Install
 // can then advance the Ledger.
 func (l *Ledger) NeedsSnapshot() bool { return l.needsSnapshot.Load() }

@@ -195,6 +195,9 @@ func (r *runner) recordFinalLog(ctx context.Context) error {
 		for _, entry := range entries {
 			r.writer.Append(&history.Event{Kind: history.KindEntry, Data: entry})
 		}
+		if err := checkStateInvariants(r.Genesis, entries); err != nil {
+			r.writer.Append(&history.Event{Kind: history.KindFailure, Start: history.Now(), End: history.Now(), Text: err.Error()})
+		}
 		return nil
 	})
 }

@@ -34,6 +34,9 @@ type invariantChecker struct {
 	hostKeys      map[string]schema.PublicKey
 	// requesters holds the signing key that requested the certificate of each transport key.
 	requesters map[schema.PublicKey]schema.PublicKey
+	// nextStateCheckSize is the log size from which checkState runs again, and stateCheckCount selects its replica.
+	nextStateCheckSize int64
+	stateCheckCount    int
 }
 
 type sealPosition struct {
@@ -71,6 +74,23 @@ func (k *invariantChecker) checkInvariants() {
 		}
 	}
 	k.checkNewMembers()
+	k.checkState()
+}
+
+// checkState checks the state of each replica in turn. That reads every leaf, so the log must grow by a part of their number between two checks.
+func (k *invariantChecker) checkState() {
+	if k.checkedSize < k.nextStateCheckSize {
+		return
+	}
+	k.stateCheckCount++
+	replica := k.cluster.Replicas[k.stateCheckCount%len(k.cluster.Replicas)]
+	if replica.Node == nil {
+		return
+	}
+	if err := replica.Node.CheckStateInvariants(); err != nil {
+		k.cluster.violate("%s: %w", replica.Name, err)
+	}
+	k.nextStateCheckSize = k.checkedSize + 1 + int64(replica.Node.CommittedView().CountLeaves()/4)
 }
 
 // checkActivation runs as soon as observer's chain may have grown, before a new member can act on that.

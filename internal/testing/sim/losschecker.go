@@ -144,6 +144,9 @@ func (k *checker) checkReplay(view *state.View) {
 		}
 		start = end
 	}
+	if err == nil {
+		err = machine.CheckInvariants()
+	}
 	if err != nil {
 		k.cluster.violate("the recovered log does not replay: %w", err)
 	}
