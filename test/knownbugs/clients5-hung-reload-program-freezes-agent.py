@@ -10,11 +10,11 @@ import connectors_lib
 import hosts_lib as lib
 import names_lib
 
-OBSERVATION_SECONDS = 50
+OBSERVATION_SECONDS = 60
 
 
 def check(cluster: names_lib.Cluster) -> tuple[bool, str]:
-    cluster.start_dev()
+    cluster.start_dev("--cert-lifetime", "30s")
     host = cluster.join_host("h1")
     volume = host.config_path.with_name("volume")
     volume.mkdir()
@@ -22,10 +22,12 @@ def check(cluster: names_lib.Cluster) -> tuple[bool, str]:
     script.write_text("#!/bin/sh\n")
     script.chmod(0o755)
     command = ["sh", str(script)] if lib.IS_CONTROL else [str(script)]
-    host.write_config(f"[[service]]\nname = 'archive'\ninstance = 'a1'\nlifetime = '20s'\nfiles = {{directory = 'archive', reload_command = {command}}}\n"
-                      "[[service]]\nname = 'web'\ninstance = 'w1'\naddress = '10.0.0.1:80'\nlifetime = '30s'\nfiles = {directory = 'web'}\n")
+    host.write_config(f"[[service]]\nname = 'archive'\ninstance = 'a1'\nfiles = {{directory = 'archive', reload_command = {command}}}\n"
+                      "[[service]]\nname = 'web'\ninstance = 'w1'\naddress = '10.0.0.1:80'\nfiles = {directory = 'web'}\n")
     lib.start_ready_agent(host)
-    cluster.register_endpoints([("web", "w2", "10.0.0.2:80")], cluster.join_host("h2").config_path)
+    other_host = cluster.join_host("h2")
+    other_host.write_config(lib.format_service("web", "w2", "10.0.0.2:80"))
+    lib.start_ready_agent(other_host)
     lib.wait_for_addresses("web.svc", ["10.0.0.1", "10.0.0.2"])
     descriptor = lib.mount_hung_volume(volume)
     started_at = answered_at = time.monotonic()
