@@ -37,8 +37,8 @@ type IdentityConfig struct {
 	TrustsRSA bool
 	// GenerateKey returns the key for each certificate. The default is a new P-256 key.
 	GenerateKey func() (crypto.Signer, error)
-	// Stored is a verified credential from an earlier run. It is used until its renewal is due,
-	// and is ignored if it is for another name or key.
+	// Stored is a verified credential from an earlier run. It is used until it is renewed: at once, unless Config.Process
+	// has kept its registration, since its lease may have been released. It is ignored if it is for another name or key.
 	Stored *Credential
 	// OnIssue is called with each new credential. The identity's next renewal waits for it, and so
 	// do the client's other identities once 256 or more calls are running. It may call any method

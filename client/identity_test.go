@@ -54,6 +54,18 @@ func TestRenewalKeepsAWithdrawnEndpointWithdrawn(t *testing.T) {
 	waitUntil(ctx, t, "the endpoint is restored", func() bool { return countEndpoints(ctx, t, c) == 1 })
 }
 
+func TestIdentityWithdrawsTheEndpointOfACall(t *testing.T) {
+	ctx, cluster := startCluster(t)
+	c := newClient(t, cluster)
+	identity := startIdentity(ctx, t, c, client.IdentityConfig{Name: webInstance})
+	for range 2 {
+		testutil.Must(c.Register(ctx, webInstance, "192.0.2.1:80"))
+		waitUntil(ctx, t, "the endpoint is registered", func() bool { return countEndpoints(ctx, t, c) == 1 })
+		testutil.RequireNoError(t, identity.SetAddress(""))
+		waitUntil(ctx, t, "the endpoint is withdrawn", func() bool { return countEndpoints(ctx, t, c) == 0 })
+	}
+}
+
 func TestIdentityUsesAStoredCredentialUntilItIsDue(t *testing.T) {
 	ctx, cluster := startCluster(t)
 	c := newClient(t, cluster)

@@ -46,8 +46,8 @@ All but the last were rejected on paper. The leaf's revision changes only with r
   the original's instances for the second that the original needs to notice and register again.
 - **The first Issue carries the registration,** so a cold start still costs one entry per instance, and one per process.
   If the process gets no incarnation, the Issue goes without one: the limit on processes must not stop certificates.
-- **A program's own call is neither completed nor undone.** While its outcome is unknown the record has no target. Otherwise the reconciler
-  could commit the effect in a second entry, and `Submit` of the first request would report it as superseded.
+- **A program's own call counts if it commits.** While its outcome is unknown the record has no target, and the reconciler submits the
+  same signed request. See [desired-state.md](desired-state.md), also for the extension of leases.
 - **`Close` withdraws nothing.** Closing the incarnation would give a service with one instance NXDOMAIN during each restart.
 
 ## Deferrable work

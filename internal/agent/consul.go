@@ -41,7 +41,6 @@ func (a *agent) openConsulRegistry(ctx context.Context) (err error) {
 	if a.host.Agent.ConsulListen == "" {
 		return nil
 	}
-	a.instances.markHasInstances() // The CRL gives the lifetime of a lease.
 	nodeName, _ := os.Hostname()
 	a.consulRegistry, err = consul.OpenRegistry(ctx, consul.RegistryConfig{
 		Cluster: a.client, Directory: filepath.Join(a.host.StateDirectory, "consul"), Datacenter: a.host.Datacenter,

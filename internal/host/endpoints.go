@@ -20,14 +20,10 @@ import (
 func (h *Host) startReconciler(config *Config) {
 	h.Endpoints = reconcile.New(reconcile.Config{
 		Env: h.Env, Cluster: endpointCluster{h}, GenesisHash: config.GenesisHash, Process: config.Process, Entropy: config.Entropy,
+		KeepsCalledEndpoints: config.SendHeartbeats,
 	})
 	h.Trust.Losses.Subscribe(func(loss trust.Loss) { h.Endpoints.ObserveLoss(loss.ContainsHead) })
 	h.Submitter.HostKeyChanges.Subscribe(func(ed25519.PrivateKey) { h.Endpoints.DiscardCommittedState() })
-	h.Submitter.Commits.Subscribe(func(result *submit.Result) {
-		if result.IsByHost && result.Signers == nil {
-			h.Endpoints.ObserveCommit(result.Request.Operation, result.Receipt)
-		}
-	})
 }
 
 // ChangeInstance commits a Register, a Deregister or a Release of the host. The request belongs to this process if that holds
@@ -50,7 +46,7 @@ type executeFunc[T any] = func(*sched.Scope, submit.Request, func(*T, error))
 
 func sendOperation[T any](h *Host, scope *sched.Scope, operation schema.Operation, execute executeFunc[T], getReceipt func(*T) *schema.Receipt, done func(*T, error)) {
 	name, address := reconcile.GetInstance(operation)
-	if !h.Endpoints.Holds(name) && (!h.sendsHeartbeats || address == "") || h.Submitter.GetHostKey() == nil {
+	if !h.Endpoints.Holds(name) && (!h.Endpoints.KeepsCalledEndpoints || address == "") || h.Submitter.GetHostKey() == nil {
 		execute(scope, submit.Request{Build: submit.Fixed(operation)}, done)
 		return
 	}
@@ -118,7 +114,20 @@ func (c endpointCluster) ReadPage(scope *sched.Scope, call *protocol.GetRegistra
 }
 
 func (c endpointCluster) Execute(scope *sched.Scope, validity time.Duration, build reconcile.Build, done func(*schema.Receipt, error)) {
-	c.Submitter.Execute(scope, submit.Request{Build: build, Validity: validity, FailsOverQuota: true}, env.Then(done, func(result *submit.Result) { done(result.Receipt, nil) }))
+	c.Submitter.Execute(scope, submit.Request{Build: build, Validity: validity, FailsOverQuota: true, IsRepeated: true}, env.Then(done, func(result *submit.Result) { done(result.Receipt, nil) }))
+}
+
+func (c endpointCluster) Resubmit(scope *sched.Scope, request *schema.Request, done func(*schema.Receipt, error)) {
+	c.Submitter.Execute(scope, submit.Request{Signed: request, FailsOverQuota: true, IsRepeated: true}, env.Then(done, func(result *submit.Result) { done(result.Receipt, nil) }))
+}
+
+// GetLeaseLifetime reads the CRL: each change of certificate_lifetime logs one that lasts so long.
+func (c endpointCluster) GetLeaseLifetime() time.Duration {
+	c.Revocations.Start()
+	if list := c.Revocations.GetList(); list != nil {
+		return list.NextUpdate.Sub(list.ThisUpdate)
+	}
+	return 0
 }
 
 func (c endpointCluster) Watch(scope *sched.Scope, query names.Query, callback func(names.Answer)) {

@@ -71,8 +71,7 @@ type Host struct {
 	Renewals    *renewal.Set
 	Endpoints   *reconcile.Reconciler
 
-	network         peers.Network
-	sendsHeartbeats bool
+	network peers.Network
 }
 
 // New returns a Host. It reads the files of Storage, so call it before the loop runs.
@@ -86,7 +85,7 @@ func New(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Env: e, Trust: store, network: config.Network, sendsHeartbeats: config.SendHeartbeats}
+	h := &Host{Env: e, Trust: store, network: config.Network}
 	getHostKey := func() ed25519.PrivateKey { return h.Submitter.GetHostKey() }
 	h.Peers = peers.New(e, peers.Config{
 		Network: config.Network, Trust: store, GetHostKey: getHostKey, Replicas: config.Replicas, Relays: config.Relays, Datacenter: config.Datacenter, Storage: config.Storage,

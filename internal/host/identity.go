@@ -14,13 +14,11 @@ import (
 // An Identity keeps one instance's certificate renewed, and its endpoint registered while the process runs.
 type Identity struct {
 	*renewal.Identity
-	host    *Host
-	name    schema.InstanceName
-	options schema.EndpointOptions
-	// endpoint is the latest one that was set. Until isManaged is set, the endpoint is left alone.
-	endpoint            *reconcile.Endpoint
-	isManaged, isClosed bool
-	endpointErr         atomic.Pointer[error]
+	host        *Host
+	name        schema.InstanceName
+	options     schema.EndpointOptions
+	isClosed    bool
+	endpointErr atomic.Pointer[error]
 }
 
 // NewIdentity starts an Identity without an endpoint. It sets config.Issue. Options has the ports and the labels of its endpoints.
@@ -39,7 +37,7 @@ func (i *Identity) issueCertificate(scope *sched.Scope, publicKeyInfo []byte, do
 
 // RenewCertificate commits issue for an instance that the process holds, with its desired endpoint. It does not wait for the quota.
 func (h *Host) RenewCertificate(scope *sched.Scope, issue *schema.Issue, done func(*renewal.Certificate, error)) {
-	send, finish := adaptExecute(scope, submit.Request{FailsOverQuota: true}, h.Renewals.Issue, getCertificateReceipt, done)
+	send, finish := adaptExecute(scope, submit.Request{FailsOverQuota: true, IsRepeated: true}, h.Renewals.Issue, getCertificateReceipt, done)
 	h.Endpoints.SendRenewal(scope, issue, send, finish)
 }
 
@@ -54,38 +52,31 @@ func (i *Identity) makeEndpoint(address string, isUnhealthy bool) *reconcile.End
 
 // SetAddress registers address, or withdraws the endpoint if that is empty.
 func (i *Identity) SetAddress(address string, isUnhealthy bool) {
-	if i.isClosed || address == "" && i.isManaged && i.endpoint == nil {
-		return
+	if !i.isClosed {
+		i.host.Endpoints.SetEndpoint(i.name, i.makeEndpoint(address, isUnhealthy))
 	}
-	i.endpoint, i.isManaged = i.makeEndpoint(address, isUnhealthy), true
-	i.host.Endpoints.SetEndpoint(i.name, i.endpoint)
 }
 
 // RestoreEndpoint repeats the latest registration or withdrawal.
 func (i *Identity) RestoreEndpoint() {
-	if i.isManaged && !i.isClosed {
-		i.host.Endpoints.RepeatEndpoint(i.name, i.endpoint)
+	if !i.isClosed {
+		i.host.Endpoints.RepeatEndpoint(i.name)
 	}
 }
 
-// An EndpointStatus is what a lookup should show of an Identity. It is comparable.
-type EndpointStatus struct {
-	reconcile.Status
-	// IsManaged is set once the Identity has had an address, or has withdrawn one. Endpoint may be nil.
-	IsManaged bool
-	Endpoint  *reconcile.Endpoint
-}
-
-// GetEndpointStatus is not settled while a renewal is due, since the lease may then have lapsed.
-func (i *Identity) GetEndpointStatus() EndpointStatus {
-	status := EndpointStatus{i.host.Endpoints.GetStatus(i.name), i.isManaged, i.endpoint}
-	if status.IsSettled = status.IsSettled && !i.IsRenewalDue(); status.IsUnhealthyRemoved {
-		status.Endpoint = nil
+// GetEndpointStatus is not settled after Close, or while a renewal is due, since the lease may then have lapsed.
+func (i *Identity) GetEndpointStatus() reconcile.Status {
+	if i.isClosed {
+		return reconcile.Status{IsManaged: true}
 	}
+	status := i.host.Endpoints.GetStatus(i.name)
+	status.IsSettled = status.IsSettled && !i.IsRenewalDue()
 	return status
 }
 
-// IsIssueDue implements reconcile.Owner.
+var _ reconcile.Renewer = (*Identity)(nil)
+
+// IsIssueDue implements reconcile.Renewer.
 func (i *Identity) IsIssueDue() bool { return !i.isClosed && i.IsRenewalDue() }
 
 // SetEndpointError implements reconcile.Owner.

@@ -182,7 +182,7 @@ var mutants = []mutant{
 	},
 	{
 		"a revoked certificate is not renewed", "internal/host/renewal/identity.go",
-		"held.IsSerialRevoked(current.serial)", "false",
+		"held.IsSerialRevoked(s.serial)", "false",
 		"internal/testing/sim", "TestRevokedCertificateIsReplacedAlsoIfTheHostWasStopped",
 	},
 	{

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	mathrand "math/rand/v2"
 	"net/http"
 	"net/netip"
 	"reflect"
@@ -30,8 +29,6 @@ const (
 	maintenanceInterval = 250 * time.Millisecond
 	// confirmationTimeout is how long after the agent's start the stored status of a TTL check counts again, without an update.
 	confirmationTimeout = 2 * time.Second
-	// extensionsPerLease lets a lease outlast a missed extension.
-	extensionsPerLease = 3
 	// These are ten times what a host with the default grant can have in the log, and far above any use.
 	maxServices, maxChecksPerService = 10_000, 64
 	maxOutputLength                  = 4 << 10
@@ -49,11 +46,8 @@ type Cluster interface {
 	ChangeInstance(context.Context, schema.Operation) (*schema.Receipt, error)
 	HoldInstance(schema.InstanceName, reconcile.Owner)
 	SetEndpoint(schema.InstanceName, *reconcile.Endpoint)
-	RepeatEndpoint(schema.InstanceName, *reconcile.Endpoint)
 	AnnounceEndpoint(name schema.InstanceName, address string, options schema.EndpointOptions)
 	RemoveInstance(schema.InstanceName)
-	// GetLeaseLifetime returns 0 while that is not known.
-	GetLeaseLifetime() time.Duration
 }
 
 // RegistryConfig configures a Registry.
@@ -88,17 +82,10 @@ type registration struct {
 	Address string
 	Checks  []*check
 
-	// published is the endpoint that the cluster was last given, or nil while a check is unconfirmed.
-	published *reconcile.Endpoint
-	// extendedAt is when the lease was last extended. It is zero after the agent's start.
-	extendedAt time.Time
 	// isUnsaved is set when a check has changed its status.
 	isUnsaved bool
 	err       atomic.Pointer[error]
 }
-
-// IsIssueDue implements reconcile.Owner.
-func (*registration) IsIssueDue() bool { return false }
 
 // SetEndpointError implements reconcile.Owner.
 func (s *registration) SetEndpointError(err error) { s.err.Store(&err) }
@@ -193,15 +180,13 @@ func (r *Registry) recordResult(c *check, status checkStatus, output string) {
 func (r *Registry) publishEndpoint(s *registration) {
 	endpoint := s.buildEndpoint()
 	if !endpoint.Options.IsUnhealthy && slices.ContainsFunc(s.Checks, func(c *check) bool { return c.isUnconfirmed }) {
-		s.published = nil
 		r.Cluster.AnnounceEndpoint(s.Name, endpoint.Address, endpoint.Options)
 	} else {
-		s.published = endpoint
 		r.Cluster.SetEndpoint(s.Name, endpoint)
 	}
 }
 
-// Run expires TTLs, extends leases and stores the results of checks, until the context of OpenRegistry is done.
+// Run expires TTLs and stores the results of checks, until the context of OpenRegistry is done.
 func (r *Registry) Run() {
 	var slowWork sync.WaitGroup
 	defer slowWork.Wait()
@@ -231,14 +216,6 @@ func (r *Registry) maintainEndpoints() {
 				c.isUnconfirmed = false
 				r.publishEndpoint(s)
 			}
-		}
-		switch period := r.Cluster.GetLeaseLifetime() / extensionsPerLease; {
-		case period == 0 || s.published == nil:
-		case s.extendedAt.IsZero(): // The lease has at least two periods left, less the time for which the agent was stopped.
-			s.extendedAt = time.Now().Add(-period/2 - mathrand.N(period/2))
-		case time.Since(s.extendedAt) > period:
-			s.extendedAt = time.Now()
-			r.Cluster.RepeatEndpoint(s.Name, s.published)
 		}
 	}
 }
@@ -295,8 +272,9 @@ func (r *Registry) changeService(ctx context.Context, id string, definition *ser
 	if previous == nil || next.Name != previous.Name || next.Address != previous.Address {
 		ctx, cancel := context.WithTimeout(r.lifetime, commitTimeout)
 		defer cancel()
+		r.Cluster.HoldInstance(next.Name, next) // The request then belongs to the agent, whose removal and mark apply to it.
 		_, err = r.Cluster.ChangeInstance(ctx, &schema.Register{Name: next.Name, Address: endpoint.Address, Options: &endpoint.Options})
-		if next.extendedAt = time.Now(); submit.FindRejection(err) == nil {
+		if submit.FindRejection(err) == nil {
 			err = nil
 		}
 	}
@@ -319,7 +297,7 @@ func (r *Registry) changeService(ctx context.Context, id string, definition *ser
 func (r *Registry) planChange(previous *registration, definition *serviceDefinition, address string, added []*checkDefinition, isKept func(*check) bool) (*registration, error) {
 	next := new(registration)
 	if previous != nil {
-		next.Definition, next.Name, next.Address, next.extendedAt = previous.Definition, previous.Name, previous.Address, previous.extendedAt
+		next.Definition, next.Name, next.Address = previous.Definition, previous.Name, previous.Address
 		next.Checks = slices.DeleteFunc(slices.Clone(previous.Checks), func(c *check) bool {
 			return !isKept(c) || slices.ContainsFunc(added, func(d *checkDefinition) bool { return d.ID == c.Definition.ID })
 		})

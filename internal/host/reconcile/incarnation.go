@@ -64,8 +64,8 @@ type session struct {
 	id schema.IncarnationID
 	// hasListing is set once the records reflect a listing.
 	hasListing bool
-	// minLogSize is the size of the oldest acceptable listing.
-	minLogSize int64
+	// minLogSize is the size of the oldest acceptable listing, and listedSize that of the last one.
+	minLogSize, listedSize int64
 	// revision is that of the last listing. IsRefreshing is set while another one is due in stateLive.
 	revision     int64
 	isRefreshing bool
@@ -133,7 +133,7 @@ func (r *Reconciler) handleSessionFailure(err error, startedAt time.Duration) {
 
 // getHeadAfterListing follows a refusal which shows that the log has changed since the last listing.
 func (r *Reconciler) getHeadAfterListing(scope *sched.Scope, done func(*schema.Head, error)) {
-	r.Cluster.GetLargerHead(scope, r.minLogSize, done)
+	r.Cluster.GetLargerHead(scope, r.listedSize, done)
 }
 
 // readIncarnation decides the next state from a listing that is not older than the result of getHead. Since
@@ -170,6 +170,7 @@ func (r *Reconciler) readOwnListing() {
 
 func (r *Reconciler) handleListing(found *listing) {
 	current := found.incarnation
+	r.listedSize = found.logSize
 	isOwn := current != nil && current.Nonce == r.nonce
 	if isOwn {
 		r.rank = current.Rank
@@ -196,7 +197,7 @@ func (r *Reconciler) handleListing(found *listing) {
 		r.replaceCommittedState(found, isOwn)
 		r.withdrawOutdatedEndpoints(func() { r.openIncarnation(current.ID) })
 	case !isOwn:
-		r.isInGracePeriod = true
+		r.isInGracePeriod = !r.skipsGracePeriod
 		r.openIncarnation(current.ID)
 	default:
 		r.id = current.ID
@@ -296,8 +297,7 @@ func (r *Reconciler) followIncarnation() {
 			r.minLogSize = max(r.minLogSize, answer.Head.Size)
 			r.readOwnListing()
 		case status.Revision > r.revision:
-			r.minLogSize = max(r.minLogSize, answer.Head.Size)
-			r.refreshListing()
+			r.requestListing(answer.Head.Size)
 		}
 	})
 }

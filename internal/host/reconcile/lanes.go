@@ -58,6 +58,9 @@ func (rec *record) moveToLane(next *lane) {
 
 // chooseLane returns nil if rec needs no request of the Reconciler now.
 func (r *Reconciler) chooseLane(rec *record) *lane {
+	if last := rec.getLastCall(); last != nil {
+		return r.chooseCallLane(rec, last)
+	}
 	target, hasTarget := r.getTarget(rec)
 	switch {
 	case !hasTarget || rec.hasJob() || r.records[rec.name] != rec || r.state != stateLive && r.state != stateWithdrawing:
@@ -77,22 +80,38 @@ func (r *Reconciler) chooseLane(rec *record) *lane {
 		return nil
 	case !isMember(target):
 		return &r.withdrawals
-	case rec.owner != nil && rec.owner.IsIssueDue() && !rec.isIssueOverQuota:
+	case rec.awaitsIssue(target):
 		return &r.awaitingIssue
 	default:
 		return &r.registrations
 	}
 }
 
+// awaitsIssue reports whether the registration of target is left to the next Issue of the owner. After a failed one that
+// holds only for an instance without a valid certificate, which joins no service, unless another endpoint of it resolves.
+func (rec *record) awaitsIssue(target *Endpoint) bool {
+	renewer, isRenewer := rec.owner.(Renewer)
+	if !isRenewer || !renewer.IsIssueDue() || rec.isIssueOverQuota {
+		return false
+	}
+	return !rec.hasIssueFailed || !renewer.HasValidCertificate() && (!isMember(rec.committed) || isEqual(rec.committed, target))
+}
+
 // scheduleRecord must follow each change of rec.
 func (r *Reconciler) scheduleRecord(rec *record) {
-	if rec.intent == intentPublish && r.state == stateLive && r.isConverged(rec) {
+	r.requestDispatch()
+	r.resolveFinalCalls(rec)
+	if rec.isUnused() && rec.desired == nil && rec.intent != intentRelease {
+		r.deleteRecord(rec)
+		return
+	}
+	r.maintainLease(rec)
+	if rec.intent == intentPublish && len(rec.calls) == 0 && r.state == stateLive && r.isConverged(rec) {
 		rec.failureCount = 0
 		rec.cancelJob()
 		rec.setError(nil)
 	}
 	rec.moveToLane(r.chooseLane(rec))
-	r.requestDispatch()
 }
 
 func (r *Reconciler) scheduleAllRecords() {
@@ -139,7 +158,11 @@ func (r *Reconciler) dispatchLane(l *lane, limit int) {
 			continue
 		}
 		rec.moveToLane(nil)
-		r.startJob(rec, l)
+		if last := rec.getLastCall(); last != nil {
+			r.resubmitCall(rec, last, l)
+		} else {
+			r.startJob(rec, l)
+		}
 	}
 }
 
@@ -163,7 +186,8 @@ func (r *Reconciler) startJob(rec *record, l *lane) {
 	l.runningCount++
 	call := job.WithTimeout(r.computeTimeout(rec.failureCount))
 	r.Cluster.Execute(call, 0, func(head *schema.Head) schema.Operation {
-		rec.beginRequest(q, head, target, true)
+		r.beginRequest(rec, q, head, operation)
+		rec.markUncertain(q)
 		return r.bindOperation(operation)
 	}, func(receipt *schema.Receipt, err error) {
 		call.Close()
@@ -204,10 +228,15 @@ func (r *Reconciler) handleJobFailure(rec *record, target *Endpoint, err error, 
 		return
 	}
 	r.Logger.Warn("cannot update the endpoint", "instance", rec.name.String(), "error", err)
-	if refusal.Code != 0 && rec.owner == nil && r.state == stateLive && !r.version3.mayBeOutdated(refusal) {
+	if refusal.Code != 0 && !rec.isKept() && r.state == stateLive && !r.version3.mayBeOutdated(refusal) {
 		r.deleteRecord(rec) // The next listing brings back a registration that still exists.
 		return
 	}
+	r.retryJob(rec, err, startedAt)
+}
+
+// retryJob ends the job of rec after a backoff.
+func (r *Reconciler) retryJob(rec *record, err error, startedAt time.Duration) {
 	rec.setError(err)
 	rec.failureCount++
 	rec.job.After(r.computeRetryDelay(rec.failureCount, startedAt), func() {

@@ -60,11 +60,16 @@ func (r *Reconciler) replaceCommittedState(found *listing, isOwn bool) {
 	}
 	for _, rec := range r.records {
 		rec.committedSize, rec.isUncertain, rec.latest = 0, false, nil
+		for _, pending := range rec.calls {
+			if pending.signed != nil && (found.incarnation == nil || found.incarnation.Status != registry.Live) {
+				pending.finalSize = found.logSize // Its incarnation is about to be replaced.
+			}
+		}
 	}
 	r.applyListing(found)
 }
 
-// deleteLapsedRecords forgets each instance without an owner whose registration or endpoint somebody else has removed.
+// deleteLapsedRecords forgets each instance that is not kept, and whose registration or endpoint somebody else has removed.
 // Nothing extends its lease, so registering it again would keep it for ever. Releasing it could remove a command's endpoint.
 func (r *Reconciler) deleteLapsedRecords(found *listing) {
 	addresses := make(map[schema.InstanceName]string, len(found.registrations))
@@ -73,7 +78,7 @@ func (r *Reconciler) deleteLapsedRecords(found *listing) {
 	}
 	for _, rec := range r.listRecords() {
 		address, isListed := addresses[rec.name]
-		isSettled := rec.owner == nil && rec.intent != intentUndecided && rec.callCount == 0 && (rec.intent == intentRelease || r.isConverged(rec))
+		isSettled := !rec.isKept() && rec.intent != intentUndecided && rec.callCount == 0 && len(rec.calls) == 0 && (rec.intent == intentRelease || r.isConverged(rec))
 		switch {
 		case !isSettled || !rec.isRegistered || rec.committedSize > found.logSize:
 		case !isListed:
@@ -98,7 +103,7 @@ func (r *Reconciler) applyListing(found *listing) {
 		switch {
 		case rec.committedSize > found.logSize:
 			continue
-		case !isListed && rec.intent == intentUndeclared:
+		case !isListed && rec.intent == intentUndeclared && len(rec.calls) == 0:
 			r.deleteRecord(rec)
 		case !isEqual(endpoint, rec.committed):
 			rec.isUncertain = rec.isUncertain || rec.latest != nil
@@ -109,9 +114,17 @@ func (r *Reconciler) applyListing(found *listing) {
 		}
 		rec.committedSize, rec.isRegistered = found.logSize, isListed
 	}
-	r.hasListing = true
+	r.hasListing, r.listedSize = true, found.logSize
 	if r.revision = 0; found.incarnation != nil {
 		r.revision = found.incarnation.Revision
+	}
+}
+
+// requestListing makes the next listing one of a log with at least minSize entries, and reads it unless the state does.
+func (r *Reconciler) requestListing(minSize int64) {
+	r.minLogSize = max(r.minLogSize, minSize)
+	if r.state == stateLive && !r.version3.isActive() {
+		r.refreshListing()
 	}
 }
 

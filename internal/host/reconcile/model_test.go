@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/submit"
@@ -28,6 +29,7 @@ import (
 const (
 	modelLatency  = 10 * time.Millisecond
 	modelPageSize = 64
+	modelValidity = 2 * time.Minute
 )
 
 var (
@@ -67,22 +69,40 @@ type model struct {
 	heartbeats, deliveries []time.Duration
 	// silentRankCount replicas drop heartbeats.
 	silentRankCount int
+
+	// lifetime is that of each new lease, and lapseCount counts the registrations that have ended with theirs.
+	lifetime   time.Duration
+	lapseCount int
+	// sequence is that of the last signed request, and sequences has the highest that has committed for each instance.
+	sequence  uint64
+	sequences map[schema.InstanceName]uint64
+	receipts  map[*schema.Request]*schema.Receipt
+	// withholdingDelay, unless 0, is how long after the end of its call a request that has not arrived does so.
+	withholdingDelay time.Duration
 }
 
 type modelIncarnation struct {
 	registry.Incarnation
 	endpoints map[schema.InstanceName]*Endpoint
+	leases    map[schema.InstanceName]modelLease
+}
+
+type modelLease struct {
+	end time.Duration
+	// hasCertificate says that an Issue has committed since the registration began.
+	hasCertificate bool
 }
 
 func newModel(t *testing.T) *model {
 	return &model{
-		Virtual: new(sched.Virtual), t: t, random: rand.New(rand.NewPCG(1, 2)),
+		Virtual: &sched.Virtual{Origin: time.Unix(1_800_000_000, 0)}, t: t, random: rand.New(rand.NewPCG(1, 2)),
 		stateVersion: incarnationVersion, logSize: 10, incarnations: map[string]*modelIncarnation{},
+		lifetime: 6 * time.Hour, sequences: map[schema.InstanceName]uint64{}, receipts: map[*schema.Request]*schema.Receipt{},
 	}
 }
 
 func (m *model) startProcess(label string) *Reconciler {
-	return New(Config{Env: env.New(m, m.random, nil), Cluster: m, Process: label, Entropy: rand.NewChaCha8([32]byte{byte(m.random.Uint32())})})
+	return New(Config{Env: env.New(m, m.random, nil), Cluster: m, Process: label, KeepsCalledEndpoints: true, Entropy: rand.NewChaCha8([32]byte{byte(m.random.Uint32())})})
 }
 
 // startAgent declares the instances of addresses, each of which is "instance=address".
@@ -103,13 +123,21 @@ func makeName(instance string) schema.InstanceName {
 	return schema.InstanceName{Service: "web", Instance: instance}
 }
 
+// A modelOwner is a Renewer whose test sends each Issue.
 type modelOwner struct {
-	isIssueDue bool
-	err        error
+	plainOwner
+	isIssueDue, hasValidCertificate bool
+	renewalCount                    int
 }
 
-func (o *modelOwner) IsIssueDue() bool           { return o.isIssueDue }
-func (o *modelOwner) SetEndpointError(err error) { o.err = err }
+func (o *modelOwner) IsIssueDue() bool          { return o.isIssueDue }
+func (o *modelOwner) HasValidCertificate() bool { return o.hasValidCertificate }
+func (o *modelOwner) Renew()                    { o.renewalCount++ }
+
+// A plainOwner has no certificates.
+type plainOwner struct{ err error }
+
+func (o *plainOwner) SetEndpointError(err error) { o.err = err }
 
 // serve calls reply once the cluster is available, or cancel when scope ends.
 func (m *model) serve(scope *sched.Scope, reply, cancel func()) {
@@ -181,13 +209,24 @@ func (m *model) Execute(scope *sched.Scope, _ time.Duration, build Build, done f
 		done(nil, submit.ErrObsolete)
 		return
 	}
-	m.submitCount++
-	cancel := func() { done(nil, &submit.OutcomeUnknownError{Cause: m.NewWaitError(scope.Err(), 0)}) }
-	m.serve(scope, func() {
-		receipt := &schema.Receipt{Index: m.logSize}
-		switch refusal := m.applyOperation(operation); {
-		case refusal != nil && refusal.Code == schema.Superseded:
+	m.sequence++
+	request := &schema.Request{Operation: operation, Sequence: m.sequence, Expiry: m.Now() + modelValidity}
+	m.Resubmit(scope, request, func(receipt *schema.Receipt, err error) {
+		if peers.IsRejected(err, schema.Superseded) || peers.IsRejected(err, schema.Expired) {
 			m.Execute(scope, 0, build, done)
+		} else {
+			done(receipt, err)
+		}
+	})
+}
+
+func (m *model) Resubmit(scope *sched.Scope, request *schema.Request, done func(*schema.Receipt, error)) {
+	m.submitCount++
+	cancel := func() {
+		done(nil, &submit.OutcomeUnknownError{Request: request, Cause: m.NewWaitError(scope.Err(), 0)})
+	}
+	m.serve(scope, func() {
+		switch receipt, refusal := m.applyRequest(request); {
 		case refusal != nil:
 			done(nil, &peers.RejectedError{Refusal: *refusal})
 		case m.isLosingReceipts:
@@ -195,7 +234,49 @@ func (m *model) Execute(scope *sched.Scope, _ time.Duration, build Build, done f
 		default:
 			m.serve(scope, func() { done(receipt, nil) }, cancel)
 		}
-	}, cancel)
+	}, func() {
+		if m.withholdingDelay != 0 {
+			m.After(m.withholdingDelay, func() { m.applyRequest(request) })
+		}
+		cancel()
+	})
+}
+
+// applyRequest commits request once. Like the state, it forgets the receipt when the request expires.
+func (m *model) applyRequest(request *schema.Request) (*schema.Receipt, *schema.Refusal) {
+	name, _ := GetInstance(request.Operation)
+	switch {
+	case m.Now() > request.Expiry:
+		return nil, schema.Refuse(schema.Expired, "the request has expired")
+	case m.receipts[request] != nil:
+		return m.receipts[request], nil
+	case name != schema.InstanceName{} && request.Sequence < m.sequences[name]:
+		return nil, schema.Refuse(schema.Superseded, "a later request has committed")
+	}
+	receipt := &schema.Receipt{Index: m.logSize}
+	if refusal := m.applyOperation(request.Operation); refusal != nil {
+		return nil, refusal
+	}
+	m.receipts[request], m.sequences[name] = receipt, request.Sequence
+	return receipt, nil
+}
+
+func (m *model) GetLeaseLifetime() time.Duration { return m.lifetime }
+
+// extendLease follows an Issue or a Register.
+func (m *model) extendLease(current *modelIncarnation, name schema.InstanceName, isIssue bool) {
+	previous := current.leases[name]
+	current.leases[name] = modelLease{max(previous.end, m.Now()+m.lifetime), previous.hasCertificate || isIssue}
+	m.After(m.lifetime, func() { m.expireLeases(name) })
+}
+
+func (m *model) expireLeases(name schema.InstanceName) {
+	for label, current := range m.incarnations {
+		if lease, isHeld := current.leases[name]; isHeld && lease.end <= m.Now() {
+			m.lapseCount++
+			m.removeRegistration(label, name.Instance)
+		}
+	}
 }
 
 func (m *model) findIncarnation(id schema.IncarnationID) *modelIncarnation {
@@ -242,12 +323,12 @@ func (m *model) commitChange() {
 }
 
 func (m *model) openIncarnation(o *schema.OpenIncarnation) *schema.Refusal {
-	previous := cmp.Or(m.incarnations[o.Process], &modelIncarnation{endpoints: map[schema.InstanceName]*Endpoint{}})
+	previous := cmp.Or(m.incarnations[o.Process], &modelIncarnation{endpoints: map[schema.InstanceName]*Endpoint{}, leases: map[schema.InstanceName]modelLease{}})
 	if previous.ID != o.Predecessor {
 		return schema.Refuse(schema.Superseded, "the predecessor is %d", previous.ID)
 	}
 	id := schema.IncarnationID(m.logSize)
-	m.incarnations[o.Process] = &modelIncarnation{registry.Incarnation{ID: id, Nonce: o.Nonce, Rank: cmp.Or(o.Rank, id)}, previous.endpoints}
+	m.incarnations[o.Process] = &modelIncarnation{registry.Incarnation{ID: id, Nonce: o.Nonce, Rank: cmp.Or(o.Rank, id)}, previous.endpoints, previous.leases}
 	return nil
 }
 
@@ -274,10 +355,14 @@ func (m *model) changeRegistration(fields operationFields) *schema.Refusal {
 		return schema.Refuse(schema.IncarnationEnded, "it is marked down")
 	case isRelease:
 		delete(current.endpoints, fields.name)
+		delete(current.leases, fields.name)
 	case !setsEndpoint:
 		current.endpoints[fields.name] = previous
 	case endpoint != nil || isRegistered:
 		current.endpoints[fields.name] = endpoint
+	}
+	if fields.options != nil {
+		m.extendLease(current, fields.name, isIssue)
 	}
 	return nil
 }
@@ -297,7 +382,11 @@ func (m *model) Watch(scope *sched.Scope, query names.Query, callback func(names
 				record.Endpoints = []schema.Endpoint{*nametrie.IncarnationStatus{IsDown: current.Status != registry.Live, Revision: current.Revision}.MakeEndpoint(current.ID)}
 			}
 		}
-		if text := fmt.Sprintf("%#v", record.Endpoints); !m.isUnavailable && (isFirst || text != previous) {
+		text := ""
+		for _, endpoint := range record.Endpoints {
+			text += string(wire.Marshal(&endpoint))
+		}
+		if !m.isUnavailable && (isFirst || text != previous) {
 			previous, isFirst = text, false
 			callback(names.Answer{Record: record, Head: m.makeHead()})
 		}
@@ -347,6 +436,7 @@ func (m *model) markDown(label string) {
 // removeRegistration is a change by an operator, a move or a lapse.
 func (m *model) removeRegistration(label, instance string) {
 	delete(m.incarnations[label].endpoints, makeName(instance))
+	delete(m.incarnations[label].leases, makeName(instance))
 	m.incarnations[label].Revision = m.logSize
 	m.commitChange()
 }
@@ -355,9 +445,19 @@ func (m *model) removeRegistration(label, instance string) {
 func (m *model) saveState() (restore func()) {
 	saved := map[string]*modelIncarnation{}
 	for label, current := range m.incarnations {
-		saved[label] = &modelIncarnation{current.Incarnation, maps.Clone(current.endpoints)}
+		saved[label] = &modelIncarnation{current.Incarnation, maps.Clone(current.endpoints), maps.Clone(current.leases)}
 	}
-	return func() { m.incarnations = saved }
+	receipts, savedAt := maps.Clone(m.receipts), m.Now()
+	return func() {
+		m.incarnations, m.receipts = saved, receipts
+		for _, current := range saved {
+			for name, lease := range current.leases { // The log's age goes back too.
+				lease.end += m.Now() - savedAt
+				current.leases[name] = lease
+				m.After(lease.end-m.Now(), func() { m.expireLeases(name) })
+			}
+		}
+	}
 }
 
 // listMembers returns "instance=address" for each healthy endpoint of a live incarnation.

@@ -5,6 +5,8 @@
 // a recovery or a change by somebody else, it reads the listing again. See journal/host-reconciler.md.
 //
 // Invariants:
+//   - Each instance has one record of its desired state. Only the process changes that: with a method, or a call that commits.
+//   - While the process keeps an instance, its registration is restored, and the lease of its endpoint does not lapse.
 //   - Every method and callback runs on the Scheduler's loop, and no map order decides anything.
 //   - A request names the process's own incarnation, and so changes no registration of another live process. See request.isCommand for the exception.
 //   - A process adopts only an incarnation of an older process, or its own, so two processes never take turns.
@@ -18,6 +20,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -51,13 +54,17 @@ type Cluster interface {
 	ReadPage(scope *sched.Scope, call *protocol.GetRegistrations, done func(Page, error))
 	// Execute commits a request of the host. A validity of 0 is the configured one.
 	Execute(scope *sched.Scope, validity time.Duration, build Build, done func(*schema.Receipt, error))
+	// Resubmit sends a signed request again. If that has committed and not expired, the receipt is the original one.
+	Resubmit(scope *sched.Scope, request *schema.Request, done func(*schema.Receipt, error))
+	// GetLeaseLifetime returns the cluster's certificate lifetime, or 0 until that is known. The first call starts to follow it.
+	GetLeaseLifetime() time.Duration
 	// Watch calls callback with the first fresh answer to query and with each change, until scope is cancelled.
 	Watch(scope *sched.Scope, query names.Query, callback func(names.Answer))
 	// NewWaitError returns the error of a call that has waited since startedAt, and has sent nothing.
 	NewWaitError(cause error, startedAt time.Duration) error
 }
 
-// Config configures a Reconciler. Every field but Process is required.
+// Config configures a Reconciler. Every field but Process and KeepsCalledEndpoints is required.
 type Config struct {
 	// The end of its Lifetime withdraws nothing: the cluster does once the heartbeats have ended.
 	*env.Env
@@ -66,6 +73,8 @@ type Config struct {
 	// Process is the label under which a process succeeds an earlier one on its host. Such a process must call
 	// MarkComplete. If it is empty, the process has no predecessor and no successor.
 	Process string
+	// KeepsCalledEndpoints makes the process keep an endpoint of SendCall as it does that of an Owner.
+	KeepsCalledEndpoints bool
 	// Entropy is unpredictable, except in a simulation.
 	Entropy io.Reader
 }
@@ -76,12 +85,21 @@ type Endpoint struct {
 	Options schema.EndpointOptions
 }
 
-// An Owner renews the lease of an instance.
+// An Owner keeps an instance. Unless it is a Renewer, the Reconciler extends the lease of its endpoint.
 type Owner interface {
-	// IsIssueDue reports whether SendRenewal is running or about to be called, so that no Register is needed.
-	IsIssueDue() bool
 	// SetEndpointError takes the reason why the endpoint is not as desired, and nil once it is.
 	SetEndpointError(error)
+}
+
+// A Renewer is an Owner whose certificates take and extend the lease.
+type Renewer interface {
+	Owner
+	// IsIssueDue reports whether SendRenewal is running or about to be called, so that no Register is needed.
+	IsIssueDue() bool
+	// HasValidCertificate reports whether the latest certificate is neither expired, nor revoked, nor of a retired root.
+	HasValidCertificate() bool
+	// Renew makes an Issue due, unless one is. It must not call the Reconciler before it returns.
+	Renew()
 }
 
 // A Reconciler holds the desired endpoints of one process. It does nothing until it has an instance or a Process.
@@ -95,12 +113,14 @@ type Reconciler struct {
 	// recordCounts counts the records of each namespace.
 	recordCounts map[string]int
 	// isComplete says that an instance which is committed and not desired is no longer wanted.
-	isComplete bool
+	isComplete       bool
+	skipsGracePeriod bool
 
 	session
 	lanes
 	signer     *heartbeat.Signer
 	heartbeats heartbeatTask
+	extensions extensionSchedule
 	version3   version3State
 }
 
@@ -125,12 +145,15 @@ func (r *Reconciler) drawProcessLabel() string {
 	return fmt.Sprintf("%.40s-%016x", cmp.Or(r.Process, "program"), r.Random.Uint64())
 }
 
-// Hold makes owner responsible for the lease of name. It leaves an endpoint that this process has set as it is.
+// Hold makes the process keep name. It leaves an endpoint that this process has set as it is.
 func (r *Reconciler) Hold(name schema.InstanceName, owner Owner) {
 	rec := r.ensureRecord(name)
-	rec.owner, rec.err = owner, nil
+	rec.owner, rec.err, rec.isReleasedByCall = owner, nil, false
+	rec.hasIssueFailed, rec.isIssueOverQuota = false, false
 	if rec.intent == intentUndeclared || rec.intent == intentRelease {
 		r.setIntent(rec, intentPublish, nil)
+	} else {
+		r.scheduleRecord(rec)
 	}
 }
 
@@ -142,11 +165,11 @@ func (r *Reconciler) Unhold(name schema.InstanceName, owner Owner) {
 	}
 	rec.owner, rec.err = nil, nil
 	switch {
-	case rec.intent != intentPublish:
+	case rec.intent != intentPublish || rec.isKeptByCall:
 	case rec.isUnused():
 		r.deleteRecord(rec)
 	case isMember(rec.desired) && rec.isUncertain:
-		r.setIntent(rec, intentCalled, rec.committed)
+		r.setIntent(rec, intentAbandoned, rec.committed)
 	case isMember(rec.desired) && !isEqual(rec.desired, rec.committed):
 		r.setIntent(rec, intentPublish, rec.committed)
 	default:
@@ -154,30 +177,40 @@ func (r *Reconciler) Unhold(name schema.InstanceName, owner Owner) {
 	}
 }
 
-// SetEndpoint makes endpoint the desired one of name. Nil also removes that of an ended process or a command.
+// SetEndpoint makes endpoint the desired one of name. Nil also removes that of an ended process or a command, unless
+// the process has withdrawn the endpoint already.
 func (r *Reconciler) SetEndpoint(name schema.InstanceName, endpoint *Endpoint) {
 	rec := r.ensureRecord(name)
-	rec.isForced = rec.isForced || endpoint == nil
-	r.setIntent(rec, intentPublish, endpoint)
+	isWithdrawn := rec.isManaged && rec.intent == intentPublish && rec.desired == nil
+	rec.isForced = rec.isForced || endpoint == nil && !isWithdrawn
+	r.declareIntent(rec, intentPublish, endpoint)
 }
 
-// RepeatEndpoint is SetEndpoint with a request even if the log seems to hold endpoint.
-func (r *Reconciler) RepeatEndpoint(name schema.InstanceName, endpoint *Endpoint) {
-	r.ensureRecord(name).isForced = true
-	r.SetEndpoint(name, endpoint)
+// RepeatEndpoint sends a request for the endpoint that the process has set or withdrawn, even if the log seems to hold it.
+func (r *Reconciler) RepeatEndpoint(name schema.InstanceName) {
+	if rec := r.records[name]; rec != nil && rec.isManaged {
+		rec.isForced = true
+		r.scheduleRecord(rec)
+	}
 }
 
 // SetUndecided says that name has endpoint, whose health is not known until SetEndpoint. What is committed stays
 // meanwhile, unless the incarnation is marked down: the endpoint is then registered as unhealthy.
 func (r *Reconciler) SetUndecided(name schema.InstanceName, endpoint *Endpoint) {
-	r.setIntent(r.ensureRecord(name), intentUndecided, endpoint)
+	r.declareIntent(r.ensureRecord(name), intentUndecided, endpoint)
 }
 
 // Release withdraws the endpoint of name at once, and ends its lease when the host's quota allows.
 func (r *Reconciler) Release(name schema.InstanceName) {
 	rec := r.ensureRecord(name)
 	rec.owner, rec.isForced = nil, rec.isForced || rec.desired != nil
-	r.setIntent(rec, intentRelease, nil)
+	r.declareIntent(rec, intentRelease, nil)
+}
+
+// SkipGracePeriod is for a process whose predecessor stops once it is adopted. What only that has wanted is released without a delay.
+func (r *Reconciler) SkipGracePeriod() {
+	r.skipsGracePeriod, r.isInGracePeriod = true, false
+	r.scheduleAllRecords()
 }
 
 // MarkComplete says that every instance of the process has been declared. Any other that its predecessor holds is released.
@@ -201,11 +234,12 @@ func (r *Reconciler) HasListing() bool { return r.hasListing }
 
 // A Status describes the registration of one instance. It is comparable.
 type Status struct {
-	// IsSettled says that the log holds the desired endpoint, and that every fresh lookup reflects that.
+	// IsManaged says that the process has set or withdrawn the endpoint. Endpoint is then the one that the log should hold, or nil.
+	IsManaged bool
+	Endpoint  *Endpoint
+	// IsSettled says that the log holds Endpoint, and that every fresh lookup reflects that.
 	IsSettled bool
-	// IsUnhealthyRemoved says that the desired endpoint is unhealthy, and that the log cannot hold it as such.
-	IsUnhealthyRemoved bool
-	changedAt          time.Duration
+	changedAt time.Duration
 }
 
 // GetStatus returns the zero Status unless the process holds name.
@@ -215,8 +249,8 @@ func (r *Reconciler) GetStatus(name schema.InstanceName) Status {
 		return Status{}
 	}
 	target, hasTarget := r.getTarget(rec)
-	status := Status{IsUnhealthyRemoved: hasTarget && target != rec.desired, changedAt: max(rec.committedAt, r.enteredAt)}
-	status.IsSettled = r.state == stateLive && !r.isRefreshing && !r.version3.isMarked && r.isConverged(rec) && r.Now()-status.changedAt > names.MaxStaleness
+	status := Status{IsManaged: rec.isManaged, Endpoint: target, changedAt: max(rec.committedAt, r.enteredAt)}
+	status.IsSettled = hasTarget && r.state == stateLive && !r.isRefreshing && !r.version3.isMarked && r.isConverged(rec) && r.Now()-status.changedAt > names.MaxStaleness
 	return status
 }
 
@@ -228,11 +262,12 @@ func (r *Reconciler) drawDuration(limit time.Duration) time.Duration {
 // was signed under one of those has no effect, and the log may lack the requests before it too.
 func (r *Reconciler) ObserveLoss(isLost func(*schema.Head) bool) {
 	for _, rec := range r.listRecords() {
-		if rec.intent != intentCalled || rec.signedHead == nil || !isLost(rec.signedHead) {
-			continue
+		rec.calls = slices.DeleteFunc(rec.calls, func(pending *pendingCall) bool { return pending.signed != nil && isLost(pending.head) })
+		for _, pending := range rec.calls {
+			pending.finalSize = 0 // That log may be lost.
 		}
-		if rec.intent = intentPublish; rec.owner == nil && rec.desired == nil && !rec.isRegistered {
-			r.deleteRecord(rec) // The listing has any registration whose release is lost.
+		if rec.intent == intentAbandoned && rec.signedHead != nil && isLost(rec.signedHead) {
+			rec.intent = intentPublish
 		}
 	}
 	r.DiscardCommittedState()
@@ -241,9 +276,9 @@ func (r *Reconciler) ObserveLoss(isLost func(*schema.Head) bool) {
 // DiscardCommittedState makes the Reconciler read the log again. Call it after a change of the host key.
 func (r *Reconciler) DiscardCommittedState() {
 	for _, rec := range r.records {
-		rec.isUncertain = rec.isUncertain || rec.isRegistered
+		rec.isUncertain, rec.extendedAt = rec.isUncertain || rec.isRegistered, 0
 	}
-	r.minLogSize, r.failureCount = 0, 0
+	r.minLogSize, r.listedSize, r.failureCount = 0, 0, 0
 	if r.state != stateIdle || r.Process != "" {
 		r.readIncarnation(r.Cluster.GetHead)
 	}

@@ -218,7 +218,6 @@ func TestCallWithAnUnknownOutcomeIsUndoneOnlyIfARecoveryHasLostIt(t *testing.T) 
 				t.Fatalf("%T has returned %v, expected a known outcome: %t", operation, err, isOutcomeKnown)
 			}
 		}
-		m.isLosingReceipts = false
 	}
 	newRegister := func(instance, address string) schema.Operation {
 		return &schema.Register{Name: makeName(instance), Address: address}
@@ -230,6 +229,7 @@ func TestCallWithAnUnknownOutcomeIsUndoneOnlyIfARecoveryHasLostIt(t *testing.T) 
 	sendCalls(false, newRegister("changed", "z"), newRegister("released", "z"))
 	m.skipEntries()
 	loseEntries()
+	m.isLosingReceipts = false
 	r.ObserveLoss(func(head *schema.Head) bool { return head.Size > keptSize })
 	m.requireEntries("Register changed y", "Deregister released", "Release released")
 	m.requireMembers("changed=y", "kept=y")
@@ -446,7 +446,6 @@ func TestCallOutcomesAreTrue(t *testing.T) {
 	}
 	m.isLosingReceipts = false
 	m.requireEntries("Register a x")
-	r.ObserveCommit(register, &schema.Receipt{Index: m.logSize - 1})
 	clear(m.incarnations)
 	r.DiscardCommittedState()
 	m.requireEntries(openEntry, "Register a x")

@@ -92,80 +92,63 @@ func (r *Reconciler) SendRenewal(scope *sched.Scope, issue *schema.Issue, send S
 		}
 		return &completed
 	}
-	c.finish = func(_ *schema.Receipt, err error) {
+	c.onSigned = c.rec.markUncertain
+	finishRenewal := func(_ *schema.Receipt, err error) {
 		c.rec.callCount--
-		c.rec.isIssueOverQuota = findRefusal(err).Code == schema.QuotaExceeded
+		c.rec.hasIssueFailed, c.rec.isIssueOverQuota = err != nil, findRefusal(err).Code == schema.QuotaExceeded
 		done(err)
-		r.finishCall(c.rec)
+		r.scheduleRecord(c.rec)
 	}
-	c.reject = func(error) { sendUnbound(c.finish) }
+	c.finish = func(receipt *schema.Receipt, err error) {
+		if receipt != nil && c.rec.isRegistered {
+			c.rec.needsCertificate, c.rec.isReleasedByCall = false, false
+		}
+		finishRenewal(receipt, err)
+	}
+	c.reject = func(error) { sendUnbound(finishRenewal) }
 	c.start()
 }
 
-// SendCall commits a program's own Issue, Register, Deregister or Release under the incarnation. Its effect becomes the desired state.
+// SendCall commits a program's own Issue, Register, Deregister or Release under the incarnation. If it commits, even
+// after done has got an unknown outcome, its effect becomes the desired state.
 func (r *Reconciler) SendCall(scope *sched.Scope, operation schema.Operation, send Submit, done func(error)) {
-	fields := copyOperation(operation)
-	_, setsEndpoint := fields.getEffect()
+	name, _ := GetInstance(operation)
 	if r.rejection != nil { // Its cause may have ended.
 		r.rejection = nil
 		r.readIncarnation(r.Cluster.GetHead)
 	}
-	c := r.newCall(scope, fields.name, send)
-	rec, isSigned, wasUncertain := c.rec, false, false
+	isNew := !r.Holds(name)
+	c, pending := r.newCall(scope, name, send), new(pendingCall)
+	rec := c.rec
+	if isNew {
+		rec.intent = intentUndeclared
+	}
 	c.getOperation = func() schema.Operation {
-		if setsEndpoint {
-			isSigned, wasUncertain = true, rec.isUncertain && (!isSigned || wasUncertain)
-			r.setIntent(rec, intentCalled, rec.desired)
-		}
+		rec.removeCall(pending)
 		return operation
+	}
+	c.onSigned = func(q *request) {
+		if pending.request = q; q.setsEndpoint {
+			rec.calls, rec.failureCount = append(rec.calls, pending), 0
+			rec.cancelJob()
+		}
+		r.scheduleRecord(rec)
+	}
+	c.onRestart = func() {
+		rec.removeCall(pending)
+		r.scheduleRecord(rec)
 	}
 	c.finish = func(receipt *schema.Receipt, err error) {
 		rec.callCount--
-		_, isUnknown := errors.AsType[*submit.OutcomeUnknownError](err)
-		switch {
-		case !isSigned || rec.intent != intentCalled: // The program has set an endpoint since.
-		case receipt != nil:
-			r.adoptEffect(rec, operation)
-		case rec.latest == nil && (!isUnknown || findRefusal(err).Code != 0): // A refused call is not followed by another request.
-			rec.intent, rec.isUncertain = intentPublish, wasUncertain
+		r.finishPendingCall(rec, pending, receipt, err)
+		if receipt != nil && !pending.setsEndpoint && rec.intent == intentUndeclared && rec.committed == nil {
+			rec.intent = intentPublish // The certificate needs its lease.
 		}
-		r.finishCall(rec)
+		r.scheduleRecord(rec)
 		done(err)
 	}
 	c.reject = func(rejection error) { c.finish(nil, rejection) }
 	c.start()
-}
-
-// ObserveCommit takes a request of the host whose call had an unknown outcome, and that the program has submitted again.
-func (r *Reconciler) ObserveCommit(operation schema.Operation, receipt *schema.Receipt) {
-	fields := copyOperation(operation)
-	endpoint, setsEndpoint := fields.getEffect()
-	if rec := r.records[fields.name]; rec != nil && rec.intent == intentCalled && rec.latest == nil && setsEndpoint {
-		q := new(request)
-		rec.beginRequest(q, rec.signedHead, endpoint, true)
-		r.finishRequest(rec, q, receipt)
-		r.adoptEffect(rec, operation)
-		r.finishCall(rec)
-	}
-}
-
-// adoptEffect follows the commit of a program's call. What is committed becomes the desired state.
-func (r *Reconciler) adoptEffect(rec *record, operation schema.Operation) {
-	if rec.desired = rec.committed; rec.latest != nil {
-		return
-	}
-	rec.intent, rec.isUnhealthyRefused = intentPublish, false
-	if _, isRelease := operation.(*schema.Release); isRelease && rec.committed == nil {
-		rec.isRegistered = false
-	}
-}
-
-func (r *Reconciler) finishCall(rec *record) {
-	if rec.isUnused() && rec.desired == nil && (rec.intent == intentPublish || rec.intent == intentCalled) {
-		r.deleteRecord(rec)
-	} else {
-		r.scheduleRecord(rec)
-	}
 }
 
 // A call commits one operation under the live incarnation, or under the next one if that ends first.
@@ -175,8 +158,11 @@ type call struct {
 	rec       *record
 	startedAt time.Duration
 	send      Submit
-	// getOperation runs each time that the request is signed.
+	// getOperation and then onSigned run each time that the request is signed.
 	getOperation func() schema.Operation
+	onSigned     func(*request)
+	// onRestart, unless nil, follows a request that cannot commit, and precedes the wait for the next incarnation.
+	onRestart func()
 	// Either finish gets the outcome, or reject the reason why the process has no incarnation.
 	finish func(*schema.Receipt, error)
 	reject func(error)
@@ -207,13 +193,19 @@ func (c *call) submitOperation() {
 		if stateScope.Err() != nil {
 			return nil
 		}
-		operation := c.getOperation()
-		endpoint, setsEndpoint := copyOperation(operation).getEffect()
-		q.isCommand = setsEndpoint && endpoint == nil && !c.rec.isRegistered && !c.rec.isUncertain && c.rec.desired == nil
-		if c.rec.beginRequest(q, head, endpoint, setsEndpoint); q.isCommand {
+		rec, operation := c.rec, c.getOperation()
+		c.beginRequest(rec, q, head, operation)
+		isUnregisteredRemoval := q.setsEndpoint && q.endpoint == nil && !rec.isRegistered
+		q.isCommand = isUnregisteredRemoval && !rec.isUncertain && len(rec.calls) == 0 && rec.desired == nil
+		q.mayKeepForeignEndpoint = isUnregisteredRemoval && !q.isCommand
+		if c.onSigned(q); q.isCommand {
 			return operation
 		}
-		return c.bindOperation(operation)
+		bound := c.bindOperation(operation)
+		if deregister, isDeregister := bound.(*schema.Deregister); isDeregister {
+			deregister.KeepsInstance = deregister.Incarnation != 0 // The program asks for the removal of a command's endpoint too.
+		}
+		return bound
 	}, func(receipt *schema.Receipt, err error) {
 		c.finishRequest(c.rec, q, receipt)
 		isEnded := peers.IsRejected(err, schema.IncarnationEnded)
@@ -221,6 +213,9 @@ func (c *call) submitOperation() {
 			c.readIncarnation(c.getHeadAfterListing)
 		}
 		if isEnded || errors.Is(err, submit.ErrObsolete) {
+			if c.onRestart != nil {
+				c.onRestart()
+			}
 			c.start()
 		} else {
 			c.retryIfVersion3HasEnded(c.scope, sentVersion, err, c.start, func() { c.finish(receipt, err) })

@@ -151,10 +151,22 @@ func (i *Identity) GetUsableCredential() (*Credential, error) {
 
 // IsRenewalDue also holds without a certificate, and if the CRL names it or retires its root.
 func (i *Identity) IsRenewalDue() bool {
-	current, head, held := i.current.Load(), i.set.config.Trust.GetHead(), i.set.config.Revocations.GetList()
+	current, head := i.current.Load(), i.set.config.Trust.GetHead()
 	isDueAtHead := head != nil && (head.Seal.Time.Time().After(current.renewalTime) || head.Size > current.serial && head.Seal.Time.Time().Before(current.notBefore))
-	return i.set.env.Now() >= current.renewAt || isDueAtHead || held.IsSerialRevoked(current.serial) || held != nil &&
-		held.Bundle.HasRetired(&schema.CertificateTerms{Issuer: schema.Issuer{Root: current.root}, RSAIssuer: schema.RSAIssuer{Root: current.rsaRoot}, BundleVersion: current.serial})
+	return i.set.env.Now() >= current.renewAt || isDueAtHead || current.isEndedBy(i.set.config.Revocations.GetList())
+}
+
+// HasValidCertificate reports whether the latest certificate is neither expired, nor revoked, nor of a retired root.
+// It needs no credential in memory.
+func (i *Identity) HasValidCertificate() bool {
+	current := i.current.Load()
+	return i.set.env.Now() < current.expiresAt && !current.isEndedBy(i.set.config.Revocations.GetList())
+}
+
+// isEndedBy reports whether held, which may be nil, names the certificate or retires its root.
+func (s *snapshot) isEndedBy(held *revocation.List) bool {
+	return held.IsSerialRevoked(s.serial) || held != nil &&
+		held.Bundle.HasRetired(&schema.CertificateTerms{Issuer: schema.Issuer{Root: s.root}, RSAIssuer: schema.RSAIssuer{Root: s.rsaRoot}, BundleVersion: s.serial})
 }
 
 // IsRenewalPending reports whether the Identity is due to replace credential, which may be nil, or has replaced it.

@@ -124,7 +124,7 @@ func (i *Identity) renewCertificate(done func(error)) {
 }
 
 func (i *Identity) issueWithoutEndpoint(scope *sched.Scope, publicKeyInfo []byte, done func(*Certificate, error)) {
-	i.set.Issue(scope, submit.Request{Build: submit.Fixed(i.BuildIssue(publicKeyInfo))}, done)
+	i.set.Issue(scope, submit.Request{Build: submit.Fixed(i.BuildIssue(publicKeyInfo)), IsRepeated: true}, done)
 }
 
 // deliverCredential calls done when OnIssue has, or onIssueTimeout after the Identity or the host is closed.

@@ -14,7 +14,7 @@ import (
 
 var errOvertaken = errors.New("the instance's next event came before its certificate")
 
-// An instance is what a host.Identity is to an agent, with the plan in place of its timers. It implements reconcile.Owner.
+// An instance is what a host.Identity is to an agent, with the plan in place of its timers. It implements reconcile.Renewer.
 type instance struct {
 	number int32
 	// serial is that of the latest certificate, or 0.
@@ -27,6 +27,11 @@ type instance struct {
 }
 
 func (i *instance) IsIssueDue() bool { return i.request != nil }
+
+func (i *instance) HasValidCertificate() bool { return i.serial != 0 }
+
+// Renew does nothing, since only the plan starts a request.
+func (*instance) Renew() {}
 
 func (*instance) SetEndpointError(error) {}
 

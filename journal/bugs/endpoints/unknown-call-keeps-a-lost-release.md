@@ -8,6 +8,6 @@
 the closed connections and sent nothing, which is a known outcome. I inferred that from the code, and reproduced the other case against the model.
 
 **Fix.** A call that was signed under a head which the recovery has dropped cannot be in the kept log, so the state before it is the desired one again. With a kept head, every request
-that had committed before the call is kept too, and the instance is still left alone. Undoing every such call would remove an endpoint whose receipt `Submit` can still return.
+that had committed before the call is kept too, and the call gets its outcome as [any other](listed-unknown-call-keeps-lost-release.md). Undoing every such call would remove an endpoint whose receipt `Submit` can still return.
 
 **Test.** `TestCallWithAnUnknownOutcomeIsUndoneOnlyIfARecoveryHasLostIt` in `internal/host/reconcile`.

@@ -3,7 +3,6 @@ package instances
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -72,48 +71,6 @@ func TestCheckpointKeepsTheLargestNamespacesAndFitsAConfigMap(t *testing.T) {
 	counts := certificates.exportCounts(lifetime)
 	if length := len(testutil.Must(json.Marshal(counts))); length > corev1.MaxSecretSize/2 || counts[fmt.Sprintf("%063d", namespaceCount-1)] == nil {
 		t.Errorf("the checkpoint has %d bytes and %d namespaces, expected half a ConfigMap at most, with the largest namespace", length, len(counts))
-	}
-}
-
-func TestLeasesAreExtendedInTimeThroughFailovers(t *testing.T) {
-	const podCount = 300
-	for _, lifetime := range []time.Duration{time.Minute, time.Hour} {
-		random, now := rand.New(rand.NewPCG(1, 2)), testStart
-		schedule, extendedAt, extensionCount := extensionSchedule{doneUntil: now}, map[string]time.Time{}, 0
-		for index := range podCount {
-			extendedAt[fmt.Sprint("pod-", index)] = now
-		}
-		for now.Before(testStart.Add(5 * lifetime)) {
-			if now = now.Add(scheduleInterval); random.IntN(200) == 0 {
-				now = now.Add(15 * time.Second)
-				schedule = extensionSchedule{doneUntil: now.Add(-failoverDuration)}
-			}
-			isDue := schedule.advance(now, lifetime)
-			for uid, previous := range extendedAt {
-				if age := now.Sub(previous); age > lifetime*2/3 {
-					t.Fatalf("the lease of %s is %v old, and lasts %v", uid, age, lifetime)
-				}
-				if isDue != nil && isDue(uid) {
-					extendedAt[uid] = now
-					extensionCount++
-				}
-			}
-		}
-		if limit := podCount * 5 * (extensionsPerLifetime + 1); extensionCount > limit {
-			t.Errorf("%d extensions with a lifetime of %v, expected at most %d", extensionCount, lifetime, limit)
-		}
-	}
-}
-
-func TestEveryLeaseIsExtendedAfterAChangeOfTheLifetimeOrTheClock(t *testing.T) {
-	for _, next := range []extensionSchedule{{24 * time.Hour, testStart.Add(time.Second)}, {time.Hour, testStart.Add(-time.Hour)}, {time.Hour, testStart.Add(time.Hour)}} {
-		schedule := extensionSchedule{time.Hour, testStart}
-		isDue := schedule.advance(next.doneUntil, next.lifetime)
-		for index := range 1000 {
-			if isDue == nil || !isDue(fmt.Sprint(index)) {
-				t.Fatalf("pod %d is not due with a lifetime of %v at %v", index, next.lifetime, next.doneUntil)
-			}
-		}
 	}
 }
 

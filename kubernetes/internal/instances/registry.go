@@ -72,10 +72,9 @@ func findInstance(instances []Instance, service string) *Instance {
 	return nil
 }
 
-// owner makes the Reconciler restore and retry a registration. The Reconciler logs its errors.
+// owner makes the Reconciler restore and retry a registration, and extend the lease of its endpoint. The Reconciler logs its errors.
 type owner struct{}
 
-func (owner) IsIssueDue() bool       { return false }
 func (owner) SetEndpointError(error) {}
 
 // A Registry is safe for concurrent use.
@@ -104,7 +103,7 @@ func New(config Config) (*Registry, error) {
 // GetClient returns the client that verifies the Registry's certificates.
 func (r *Registry) GetClient() *blocking.Client { return r.client }
 
-// Run reads the grant and extends the leases, until ctx ends or a successor takes over. Its end withdraws no endpoint.
+// Run reads the grant until ctx ends or a successor takes over. Its end withdraws no endpoint.
 func (r *Registry) Run(ctx context.Context) error {
 	defer r.client.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -129,12 +128,7 @@ func (r *Registry) WaitUntilReady(ctx context.Context) error {
 }
 
 // MarkComplete says that SetPod has been called for every pod. The predecessor's other instances are released.
-func (r *Registry) MarkComplete() {
-	r.client.Post(func() {
-		r.endpoints.MarkComplete()
-		r.startLeaseExtension()
-	})
-}
+func (r *Registry) MarkComplete() { r.client.Post(r.endpoints.MarkComplete) }
 
 // CountInstances includes those whose release is pending.
 func (r *Registry) CountInstances() (count int) {
