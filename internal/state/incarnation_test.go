@@ -330,6 +330,19 @@ func TestProcessDoesNotRemoveACommandsEndpointThatHasReplacedItsOwn(t *testing.T
 	h.requireAddresses("web-shop", otherAddress)
 }
 
+func TestReleaseOfARegistrationWithoutAnAddressKeepsACommandsEndpoint(t *testing.T) {
+	t.Parallel()
+	for version, expectedAddresses := range map[uint16][]string{4: {otherAddress}, 5: {"10.0.0.1:1", otherAddress}} {
+		h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.StateVersion = version })
+		agent := h.startProcess("h1", "agent")
+		h.accept(agent.signIssue("a", ""), h.sign("h2", &schema.Register{Name: makeName("other"), Address: otherAddress}))
+		h.accept(h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1"}))
+		h.accept(agent.signRelease("a"))
+		h.requireAddresses("web-shop", expectedAddresses...)
+		h.requireModelAgrees()
+	}
+}
+
 func TestProcessThatKeepsAnInstanceRemovesACommandsEndpoint(t *testing.T) {
 	t.Parallel()
 	h, agent := newProcessHarness(t)

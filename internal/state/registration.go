@@ -47,9 +47,14 @@ func (i *instance) hasRegisteredAddress() bool {
 	return slices.ContainsFunc(i.Registrations.listElements(), registrationLease.hasAddress)
 }
 
+// hasCommandEndpoint reports whether the instance has an endpoint that belongs to no process.
+func (i *instance) hasCommandEndpoint() bool {
+	return i.Address != "" && !i.hasRegisteredAddress() && !i.Options.Get().IsMonitored
+}
+
 // hasForeignEndpoint reports whether a command has set the endpoint of an instance in which incarnation has no registration.
 func (i *instance) hasForeignEndpoint(incarnation *registry.Incarnation) bool {
-	return i.Address != "" && !i.hasRegisteredAddress() && !i.Options.Get().IsMonitored && i.findRegistration(incarnation) < 0
+	return i.hasCommandEndpoint() && i.findRegistration(incarnation) < 0
 }
 
 // findRegistration returns the position in Registrations of that of incarnation, or -1.

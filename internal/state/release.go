@@ -13,7 +13,7 @@ import (
 // of every job. They stay in the instance record, and the host gets pages of them, so that revoking either
 // still lists them. See journal/instance-release.md.
 
-// planRelease only deletes the registration of an incarnation while another live one, or only a command, has the instance.
+// planRelease only deletes the registration of an incarnation while another live one has the instance, or its endpoint is a command's.
 func (t *transaction) planRelease(request *VerifiedRequest, target *instance, id schema.IncarnationID) (effect, *schema.Refusal) {
 	if !t.rules.HasRelease {
 		return nil, schema.Refuse(schema.Conflict, "releasing an instance needs state version 2, and the cluster has version 1")
@@ -22,7 +22,8 @@ func (t *transaction) planRelease(request *VerifiedRequest, target *instance, id
 	if refusal != nil || r.host == nil {
 		return func() { t.releaseLease(request, target) }, refusal
 	}
-	keepsLease := r.incarnation != nil && (target.hasForeignEndpoint(r.incarnation) || t.hasRegistration(target, registry.Live, r.incarnation))
+	keepsLease := r.incarnation != nil && (target.hasForeignEndpoint(r.incarnation) || t.hasRegistration(target, registry.Live, r.incarnation) ||
+		t.rules.ReleaseKeepsCommandEndpoint && target.hasCommandEndpoint())
 	if !keepsLease {
 		refusal = t.chargeReleasedCertificates(r.host, r.grant, target)
 	}

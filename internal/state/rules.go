@@ -139,6 +139,9 @@ type Rules struct {
 
 	// State version 5: endpoints and claims.
 
+	// The Release of a process keeps a command's endpoint also if that process has a registration without an address.
+	ReleaseKeepsCommandEndpoint bool `since:"5"`
+
 	// State version 5: services and their hosts.
 }
 

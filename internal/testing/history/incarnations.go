@@ -199,9 +199,11 @@ func (m *nameModel) register(l *lease, r *request, owner *incarnation, age int64
 	}
 }
 
+func (l *lease) hasCommandEndpoint() bool { return l.address != "" && l.shown == nil && !l.isMonitored }
+
 // isForeignTo reports whether a command has set the endpoint, and owner has no registration.
 func (l *lease) isForeignTo(owner *incarnation) bool {
-	return l.address != "" && l.shown == nil && !l.isMonitored && !owner.leases[l]
+	return l.hasCommandEndpoint() && !owner.leases[l]
 }
 
 // deregister applies a Deregister of owner.
@@ -219,8 +221,8 @@ func (l *lease) deregister(owner *incarnation, keepsInstance bool) {
 }
 
 // releaseRegistration applies a Release of owner, which may be nil, and reports whether the lease stays.
-func (l *lease) releaseRegistration(owner *incarnation) (isKept bool) {
-	isKept = owner != nil && l.isForeignTo(owner)
+func (l *lease) releaseRegistration(owner *incarnation, stateVersion uint64) (isKept bool) {
+	isKept = owner != nil && (l.isForeignTo(owner) || stateVersion >= 5 && l.hasCommandEndpoint())
 	l.deleteRegistrations(owner, func(r *registration) bool { return r.owner == owner })
 	l.showRegistration()
 	return isKept || owner != nil && slices.ContainsFunc(l.registrations, func(r *registration) bool { return !r.owner.isDown })

@@ -227,7 +227,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 			l.deregister(owner, r.keepsInstance)
 		case r.tag == tagDeregister:
 			l.clearAddress()
-		case !l.releaseRegistration(owner):
+		case !l.releaseRegistration(owner, m.slotStateVersion):
 			l.wasReleased = true
 			l.endLease()
 		}
