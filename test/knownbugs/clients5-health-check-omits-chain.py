@@ -1,6 +1,6 @@
 """An HTTPS health check must present the instance's certificate with its chain, when the RSA root is under a company's CA.
 
-Control: the RSA root is self-signed. The server trusts bundle.pem and requires a client certificate, as in the recipes.
+The server requires a client certificate below the company's root. Control: the RSA root is self-signed, and the server trusts that.
 """
 import json
 import ssl
@@ -38,7 +38,7 @@ def check(cluster: names_lib.Cluster) -> tuple[bool, str]:
                       f"health = {{http = '{url}', interval = '1s'}}\n")
     host.start_agent()
     lib.wait_until_ready(host)
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=directory / "bundle.pem")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=directory / "bundle.pem" if lib.IS_CONTROL else cluster.directory / "company.pem")
     context.load_cert_chain(directory / "cert.pem", directory / "key.pem")
     context.verify_mode = ssl.CERT_REQUIRED
     lib.start_http_server(PORT, {"/health": (200, {})}, context)
