@@ -205,13 +205,7 @@ func (r *Resolver) handleReply(e *exchange, a *attempt, t *transition, payload [
 		switch {
 		case a.hasEnded:
 		case errors.Is(err, verify.ErrUnknownEpoch) && mayExtendChain:
-			a.extendChain(func(err error) {
-				if err == nil {
-					r.handleReply(e, a, t, payload, false)
-				} else if !a.hasEnded {
-					r.failAttempt(e, a, fmt.Errorf("extend the epoch chain: %w", err))
-				}
-			})
+			r.awaitEpoch(e, a, t, payload)
 		case errors.Is(err, errEarlierEpoch) && r.hasLostQuorum() && !a.isAtRelay:
 			r.failAttempt(e, a, err)
 		case err != nil && chain.Epoch() > e.epoch: // A correct reply may precede the new epoch.
@@ -226,6 +220,20 @@ func (r *Resolver) handleReply(e *exchange, a *attempt, t *transition, payload [
 	})
 }
 
+// awaitEpoch handles payload again, once its sender has had the chance to supply the epochs that it needs.
+func (r *Resolver) awaitEpoch(e *exchange, a *attempt, t *transition, payload []byte) {
+	a.waitingReply = payload
+	a.extendChain(func(err error) {
+		switch {
+		case a.hasEnded:
+		case err != nil:
+			r.failAttempt(e, a, fmt.Errorf("extend the epoch chain: %w", err))
+		default:
+			r.handleReply(e, a, t, a.waitingReply, false)
+		}
+	})
+}
+
 func (r *Resolver) failAttempt(e *exchange, a *attempt, err error) {
 	if a.member != nil && (getRefusal(err) != nil || getRefusal(e.cause) == nil) {
 		e.cause = fmt.Errorf("%s: %w", a.member.Name, err)
@@ -233,7 +241,7 @@ func (r *Resolver) failAttempt(e *exchange, a *attempt, err error) {
 	if e.nonce == nil && !a.isAtRelay && mayBeBehind(err) {
 		r.requireFallback()
 	}
-	a.hasEnded = true
+	a.end()
 	a.finish(err)
 	if a.isAtRelay {
 		r.handleRelayFailure(e, err)

@@ -105,7 +105,8 @@ func (s *Server) appendMirrorUpdate(output []byte, pending *pendingSync) ([]byte
 	if pending.Mirror.NeedsPage {
 		update.Page = delta.ProvePage(pending.next.Trie, (*trie.Key)(pending.Mirror.LastKey))
 	}
-	if output = wire.Append(output, &update); len(output) > MaxDeltaLength {
+	output, err := wire.TryAppend(output, &update)
+	if err != nil || len(output) > MaxDeltaLength {
 		return nil, errBaseNotRetained
 	}
 	return output, nil

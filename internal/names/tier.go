@@ -49,7 +49,11 @@ type attempt struct {
 	sync        func(payload []byte, reply func([]byte, error))
 	extendChain func(done func(error))
 	finish      func(error)
+	// waitingReply is set during extendChain, which may outlast the attempt and must not retain it then.
+	waitingReply []byte
 }
+
+func (a *attempt) end() { a.hasEnded, a.waitingReply = true, nil }
 
 type tier[K comparable] struct{ Transport[K] }
 
@@ -60,7 +64,7 @@ func (t tier[K]) startCall(call syncCall) (cancel func()) {
 		Send: func(chosen *calling.Attempt[K]) func() {
 			a := t.bindAttempt(chosen)
 			call.send(a)
-			return func() { a.hasEnded = true }
+			return a.end
 		},
 	}
 	t.GetCaller().Start(started)

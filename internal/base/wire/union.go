@@ -31,6 +31,9 @@ func (u *Union[T]) Code(c *Codec, value *T) {
 		tag, known = u.tags[reflect.TypeOf(*value)]
 	}
 	if Uint8(c, &tag); c.decoding {
+		if c.generator != nil {
+			tag = u.chooseTag(c.generator)
+		}
 		if known = u.types[tag] != nil; known {
 			*value, _ = reflect.TypeAssert[T](reflect.New(u.types[tag]))
 		}

@@ -36,6 +36,10 @@ type Codec struct {
 	offset   int
 	decoding bool
 	err      error
+	// elementCount counts the list elements since LimitElements. It has no limit while maxElementCount is 0.
+	elementCount, maxElementCount int
+	// generator is nil except in Generate.
+	generator *generator
 }
 
 // encoders holds Codecs with their buffers, so that an encoding costs one allocation of its exact
@@ -80,8 +84,14 @@ func (c *Codec) releaseEncoder() {
 // Append appends the encoding of message to output. It panics if a field exceeds its maximum;
 // use Encode for values that have been neither decoded nor validated.
 func Append(output []byte, message Message) []byte {
+	output, err := TryAppend(output, message)
+	return mustEncode(message, output, err)
+}
+
+// TryAppend is Append, and returns an error where Encode does.
+func TryAppend(output []byte, message Message) ([]byte, error) {
 	c := runCodec(Codec{output: output}, message)
-	return mustEncode(message, c.output, c.err)
+	return c.output, c.err
 }
 
 // codecs holds Codecs without buffers. One on the stack would escape through the Message interface.
@@ -135,6 +145,20 @@ func (c *Codec) Fail(err error) {
 	}
 }
 
+// LimitElements fails the Codec if the lists that follow, at any depth, have more than maxCount elements together.
+// Nested lists need it, since their maxima multiply and an element can take far more memory than input.
+func (c *Codec) LimitElements(maxCount int) { c.elementCount, c.maxElementCount = 0, maxCount }
+
+// countElements returns count, or the number of elements that LimitElements still allows.
+func (c *Codec) countElements(count int) int {
+	if remaining := c.maxElementCount - c.elementCount; c.maxElementCount > 0 && count > remaining {
+		c.Fail(fmt.Errorf("lists have %d elements together, expected at most %d", c.elementCount+count, c.maxElementCount))
+		count = remaining
+	}
+	c.elementCount += count
+	return count
+}
+
 // Version codes a one-byte format version and rejects any other.
 func (c *Codec) Version(expected uint8) {
 	version := expected
@@ -155,14 +179,18 @@ func (c *Codec) Bool(value *bool) {
 		c.Fail(fmt.Errorf("boolean is %d, expected 0 or 1", encoded))
 	}
 	if c.decoding {
-		*value = encoded == 1
+		*value = encoded == 1 && (c.generator == nil || !c.generator.ClearsBools)
 	}
 }
 
 // Marker codes prefix if *isPresent, and otherwise nothing. It extends a structure that does not end
 // its encoding, and whose earlier form never starts with prefix.
 func (c *Codec) Marker(isPresent *bool, prefix string) {
-	if c.decoding {
+	if c.generator != nil {
+		if *isPresent = !c.generator.OmitsMarkers; *isPresent {
+			c.read(len(prefix))
+		}
+	} else if c.decoding {
 		if *isPresent = bytes.HasPrefix(c.input[c.offset:], []byte(prefix)); *isPresent {
 			c.offset += len(prefix)
 		}
@@ -182,7 +210,7 @@ func (c *Codec) Fixed(value []byte) {
 
 // Bytes codes a byte string of at most maxLength bytes. An empty string decodes as nil.
 func (c *Codec) Bytes(value *[]byte, maxLength int) {
-	length := c.codeLength(len(*value), maxLength)
+	length := c.codeStringLength(len(*value), maxLength)
 	if c.decoding {
 		*value = c.read(length)
 	} else {
@@ -192,7 +220,7 @@ func (c *Codec) Bytes(value *[]byte, maxLength int) {
 
 // String codes a string of at most maxLength bytes.
 func (c *Codec) String(value *string, maxLength int) {
-	length := c.codeLength(len(*value), maxLength)
+	length := c.codeStringLength(len(*value), maxLength)
 	if c.decoding {
 		*value = string(c.read(length))
 	} else {
@@ -222,7 +250,7 @@ func Int64[T ~int64](c *Codec, value *T) {
 
 // Slice codes at most maxCount elements with codeElement, which must consume at least one byte.
 func Slice[T any](c *Codec, elements *[]T, maxCount int, codeElement func(*Codec, *T)) {
-	count := c.codeLength(len(*elements), maxCount)
+	count := c.countElements(c.codeLength(len(*elements), maxCount))
 	if !c.decoding {
 		for i := range *elements {
 			codeElement(c, &(*elements)[i])
@@ -230,7 +258,11 @@ func Slice[T any](c *Codec, elements *[]T, maxCount int, codeElement func(*Codec
 		return
 	}
 	*elements = nil
-	if count > 0 {
+	if c.generator != nil {
+		generateElements(c, elements, count, codeElement)
+		return
+	}
+	if count > 0 && c.err == nil {
 		// The count is untrusted: preallocate no more than the remaining input can justify.
 		*elements = make([]T, 0, min(count, 1+c.countUnread()/16))
 	}
@@ -268,7 +300,7 @@ func Optional[T any, P Pointer[T]](c *Codec, value **T) {
 	c.Bool(&present)
 	if c.decoding {
 		*value = nil
-		if present {
+		if present = present || c.generator != nil; present {
 			*value = new(T)
 		}
 	}
@@ -295,7 +327,7 @@ func Extension[T comparable](c *Codec, value *T, codeValue func(*Codec, *T)) {
 	var zero T
 	switch {
 	case !c.decoding && *value == zero:
-	case c.decoding && c.countUnread() == 0:
+	case c.decoding && c.countUnread() == 0 && c.generator == nil:
 		*value = zero
 	default:
 		codeValue(c, value)
@@ -328,6 +360,14 @@ func codeInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *Codec, valu
 	*value = T(decoded)
 }
 
+func (c *Codec) codeStringLength(length, maxLength int) int {
+	length = c.codeLength(length, maxLength)
+	if c.generator != nil {
+		return c.generator.chooseStringLength(length)
+	}
+	return length
+}
+
 // codeLength codes a length prefix and returns the length, or 0 after an error.
 func (c *Codec) codeLength(length, maxLength int) int {
 	width := 4
@@ -339,6 +379,9 @@ func (c *Codec) codeLength(length, maxLength int) int {
 	}
 	coded := uint64(length)
 	codeInteger(c, &coded, width)
+	if c.generator != nil {
+		return maxLength
+	}
 	if coded > uint64(maxLength) {
 		c.Fail(fmt.Errorf("length %d exceeds the maximum of %d", coded, maxLength))
 		return 0
@@ -349,6 +392,9 @@ func (c *Codec) codeLength(length, maxLength int) int {
 // read consumes length bytes of input. It returns nil after an error.
 func (c *Codec) read(length int) []byte {
 	if c.err != nil || length == 0 {
+		if c.generator != nil {
+			return c.generator.read(length)
+		}
 		return nil
 	}
 	if uint(length) > uint(c.countUnread()) {

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -10,6 +11,8 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
+
+var errOversizedResult = fmt.Errorf("%w: the result of a request has more than a receipt and a certificate", calling.ErrInvalidReply)
 
 // An exchange is one message on one connection, and the peer's answer to it.
 type exchange struct {
@@ -25,8 +28,8 @@ type exchange struct {
 
 	// wasSent is set once the message may have left the process.
 	wasSent bool
-	// isPreparingReply is set while a reply waits for the epochs that it needs.
-	isPreparingReply bool
+	// cancelPreparation is set while a reply waits for the epochs that it needs.
+	cancelPreparation func()
 	// Either reply or err is set with hasEnded. The err of a Refused is its *schema.Refusal.
 	hasEnded bool
 	reply    protocol.Message
@@ -122,11 +125,14 @@ func (e *exchange) handleReply(message protocol.Message) {
 		}
 		return
 	}
-	if e.isPreparingReply {
+	if e.cancelPreparation != nil {
 		return
 	}
-	e.isPreparingReply = true
-	e.connection.Session.PrepareReply(message, func(err error) {
+	if committed, isCommitted := message.(*protocol.Committed); isCommitted && (e.isSubmit || e.isHedge) && !committed.MayAnswerRequest() {
+		e.finish(nil, errOversizedResult)
+		return
+	}
+	e.cancelPreparation = e.connection.Session.PrepareReply(message, func(err error) {
 		switch refused, isRefused := message.(*protocol.Refused); {
 		case err != nil:
 			e.finish(nil, err)
@@ -159,6 +165,9 @@ func (e *exchange) cancelIfUnsent() {
 func (e *exchange) finish(reply protocol.Message, err error) {
 	if !e.hasEnded {
 		delete(e.connection.pending, e.id)
+		if e.cancelPreparation != nil {
+			e.cancelPreparation()
+		}
 		e.hasEnded, e.reply, e.err, e.message = true, reply, err, nil
 		e.connection.set.env.After(0, e.onEnd)
 	}

@@ -10,6 +10,7 @@ import (
 
 // VerifyForwarded checks, for a relay, that the author of the encoded request will accept reply, so that no replica can make
 // the relay look faulty. SentEpoch is the store's epoch before the request was sent. It may be called from any goroutine.
+// It removes from reply the bytes that it does not verify.
 func VerifyForwarded(store *trust.Store, sentEpoch uint64, encoded []byte, reply *protocol.Committed) error {
 	request, err := schema.ParseRequest(encoded)
 	if err != nil {
@@ -22,6 +23,9 @@ func VerifyForwarded(store *trust.Store, sentEpoch uint64, encoded []byte, reply
 		entry, _ := schema.ParseEntry(reply.Receipt.Entry)
 		logged, isCertificate := entry.(*schema.CertificateEntry)
 		needsCertificate = !isCertificate || store.GetBundle() == nil || !store.GetBundle().HasRetired(&logged.Terms)
+	}
+	if !needsCertificate {
+		reply.Signed = nil
 	}
 	_, err = verifyCommit(store.GetChain(), Result{Request: request}, reply, needsCertificate)
 	return cmp.Or(err, store.CheckHeadEpoch(&reply.Receipt.Head, sentEpoch))

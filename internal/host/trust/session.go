@@ -3,7 +3,6 @@ package trust
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -55,16 +54,13 @@ type Session struct {
 	// scope ends with the connection.
 	scope *sched.Scope
 	peer  Peer
-	// epochWaiters share the next download of the chain. One is running while isSyncingForWaiters is set.
-	epochWaiters        []epochWaiter
+	// epochWaiters holds the replies that need an epoch, which have waitingByteCount bytes.
+	epochWaiters     []*epochWaiter
+	waitingByteCount int
+	// One download of the chain for them is running while isSyncingForWaiters is set.
 	isSyncingForWaiters bool
 	// mayBeAhead is set by a refusal that may be due to a recovery which the Store lacks, until the next Poll.
 	mayBeAhead bool
-}
-
-type epochWaiter struct {
-	head *schema.Head
-	done func(error)
 }
 
 // NewSession returns the Session of a connection that lasts for scope.
@@ -88,28 +84,6 @@ func (s *Session) SyncChain(scope *sched.Scope, done func(error)) {
 	fetchPage(true, nil)
 }
 
-// PrepareReply calls done once the peer has had the chance to supply what the verification of reply needs. Meanwhile
-// the caller goes on hedging, so a peer that invents an epoch delays nothing. After an error, reply cannot be verified.
-func (s *Session) PrepareReply(reply protocol.Message, done func(error)) {
-	switch reply := reply.(type) {
-	case *protocol.Committed:
-		s.FetchEpochOf(&reply.Receipt.Head, done)
-	case *protocol.RegistrationsReply:
-		s.FetchEpochOf(&reply.Head, done)
-	case *protocol.Rejection:
-		if chain := s.store.GetChain(); chain != nil && chain.Epoch() >= reply.Epoch {
-			done(nil)
-		} else {
-			s.SyncChain(s.scope, done)
-		}
-	case *protocol.Refused:
-		s.mayBeAhead = s.mayBeAhead || slices.Contains(droppedBranchCodes, reply.Code)
-		done(nil)
-	default:
-		done(nil)
-	}
-}
-
 // Poll is called every few seconds on an established connection. A call that names a dropped head is refused, and a
 // refusal shows no generation, so Poll then asks for the chain.
 func (s *Session) Poll() {
@@ -117,39 +91,4 @@ func (s *Session) Poll() {
 		s.mayBeAhead = false
 		s.SyncChain(s.scope, func(error) {}) // The next refusal repeats it.
 	}
-}
-
-// FetchEpochOf downloads the peer's chain if the Store lacks the epoch of head. It fails only if the Store then has no chain.
-func (s *Session) FetchEpochOf(head *schema.Head, done func(error)) {
-	if !s.store.LacksEpochOf(head) {
-		done(nil)
-		return
-	}
-	s.epochWaiters = append(s.epochWaiters, epochWaiter{head, done})
-	s.syncForWaiters()
-}
-
-// syncForWaiters serves a waiter only with a download that starts after its reply, or that has supplied its epoch.
-func (s *Session) syncForWaiters() {
-	if s.isSyncingForWaiters || len(s.epochWaiters) == 0 {
-		return
-	}
-	waiters := s.epochWaiters
-	s.epochWaiters, s.isSyncingForWaiters = nil, true
-	s.SyncChain(s.scope, func(error) { // If this fails, so does the verification of the replies.
-		var err error
-		if s.store.GetChain() == nil {
-			err = ErrNotMember
-		}
-		for _, waiter := range waiters {
-			waiter.done(err)
-		}
-		later := s.epochWaiters
-		s.epochWaiters = nil
-		for _, waiter := range later {
-			s.FetchEpochOf(waiter.head, waiter.done)
-		}
-		s.isSyncingForWaiters = false
-		s.syncForWaiters()
-	})
 }

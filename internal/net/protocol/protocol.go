@@ -154,6 +154,11 @@ type Committed struct {
 	Publication PublicationParts
 }
 
+// MayAnswerRequest reports whether m has no more than the reply to a request can have, which is far less than a CRL.
+func (m *Committed) MayAnswerRequest() bool {
+	return len(m.Signed) <= schema.MaxEntryLength && m.Publication == PublicationParts{}
+}
+
 // PublicationParts complete the first CRL of a schema.BundleEntry.
 type PublicationParts struct {
 	// Bundle is the encoded schema.Bundle, or empty if the caller has it.

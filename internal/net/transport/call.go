@@ -8,7 +8,11 @@ import (
 // Call sends a call that has one reply, and returns that, which may be a *protocol.Refused. No other call may be in
 // progress on the connection. Close interrupts it.
 func (c *ReplicaConn) Call(call protocol.Message) (protocol.Message, error) {
-	if err := c.Send(wire.Marshal(&protocol.Frame{CallID: 1, Message: call})); err != nil {
+	encoded, err := wire.Encode(&protocol.Frame{CallID: 1, Message: call})
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Send(encoded); err != nil {
 		return nil, err
 	}
 	payload, err := c.Receive()

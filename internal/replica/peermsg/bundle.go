@@ -49,8 +49,8 @@ func (m *Bundle) Wire(c *wire.Codec) {
 }
 
 func (m *Bundle) decompressRequests(block []byte, paddedLength int) error {
-	if length, _ := s2.DecodedLen(block); length/maxBundleExpansion > paddedLength { // Decode reports an invalid length.
-		return fmt.Errorf("bundle of %d bytes decompresses to %d, expected at most %d times as many", paddedLength, length, maxBundleExpansion)
+	if length, _ := s2.DecodedLen(block); length/maxBundleExpansion > paddedLength || length > maxPayloadLength { // Decode reports an invalid length.
+		return fmt.Errorf("bundle of %d bytes decompresses to %d, expected at most %d times as many and at most %d", paddedLength, length, maxBundleExpansion, maxPayloadLength)
 	}
 	encoded, err := s2.Decode(nil, block)
 	if err != nil {
@@ -89,6 +89,7 @@ func (m *CompactProposal) Wire(c *wire.Codec) {
 	m.Vote.Wire(c)
 	m.Proposer.Wire(c)
 	m.Time.Wire(c)
+	c.LimitElements(2*state.MaxBatchRequests + 1) // the segments and the inline requests of one batch
 	wire.List(c, &m.Segments, state.MaxBatchRequests+1)
 }
 

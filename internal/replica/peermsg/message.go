@@ -124,10 +124,13 @@ func (m *HeadUpdate) Wire(c *wire.Codec) {
 	wire.Optional(c, &m.Head)
 }
 
+// MaxLinksPerUpdate links of any size fit in one payload.
+const MaxLinksPerUpdate = 48
+
 // ListLinks returns as many links of chain, from epoch on, as a HeadUpdate can carry.
 func ListLinks(chain *verify.Chain, epoch uint64) []schema.EpochLink {
 	links := chain.LinksFrom(epoch)
-	return links[:min(len(links), protocol.MaxLinksPerReply)]
+	return links[:min(len(links), MaxLinksPerUpdate)]
 }
 
 // Published carries a committed head with the origin signature that the sender has obtained.

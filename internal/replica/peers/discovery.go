@@ -47,7 +47,7 @@ func (t *Table) pushChains() {
 			other.nextPushedEpoch = 0
 		}
 		t.Send(other.ID, &peermsg.HeadUpdate{Links: peermsg.ListLinks(t.GetChain(), other.nextPushedEpoch)})
-		other.nextPushedEpoch += protocol.MaxLinksPerReply
+		other.nextPushedEpoch += peermsg.MaxLinksPerUpdate
 	}
 }
 

@@ -35,8 +35,7 @@ var auxiliaryBehaviours = map[string]*behaviour{
 		onSend:  (*Liar).withholdAcknowledgement, onTick: (*Liar).broadcastFalseComplaints,
 	},
 
-	"large-proposals": {summary: "send compact proposals of an unknown epoch with two million empty requests", onPeerTick: sendRepeatedly(getLargeProposal)},
-	"large-bundles":   {summary: "send bundles that decompress to 12 MiB", onPeerTick: sendRepeatedly(getLargeBundle)},
+	"large-proposals": {summary: "send compact proposals of an unknown epoch with two million empty requests", onPeerTick: sendRepeatedly(getNestedProposal)},
 	"padded-receipts": newPaddedReceipts("answer each request with 4 MiB under an unsigned head", 0),
 	"future-receipts": newPaddedReceipts("answer each request with 4 MiB under a head of an unknown epoch, and then no GetChain", futureEpoch),
 

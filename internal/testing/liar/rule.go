@@ -31,6 +31,7 @@ func DescribeRules() (text string) {
 	}
 	return text + `  drop=KINDS            withhold those messages
   delay=KINDS           send them late by the option "for", or else when the active part of "duty" ends
+  largest=TYPE          send the longest and the densest messages of a Go type, such as peermsg.Entries
 
 KINDS are joined by "+": all, or some of
   ` + strings.Join(ListMessageKinds(), " ") + `
@@ -66,6 +67,8 @@ func parseRule(text string) (_ *rule, err error) {
 		return nil, errors.New(`expected a positive option "for", or "duty"`)
 	case action == "delay" || action == "drop":
 		r.behaviour, err = r.buildFilter(strings.Split(kinds, "+"), action == "drop")
+	case action == "largest":
+		r.behaviour, err = newLargestMessages(kinds)
 	case behaviours[fields[0]] != nil:
 		r.behaviour = behaviours[fields[0]]
 	case auxiliaryBehaviours[fields[0]] != nil:
@@ -75,7 +78,7 @@ func parseRule(text string) (_ *rule, err error) {
 	case recoveryBehaviours[fields[0]] != nil:
 		r.behaviour = recoveryBehaviours[fields[0]]
 	default:
-		err = fmt.Errorf("name is unknown, expected drop=KINDS, delay=KINDS or one of %v", ListBehaviours())
+		err = fmt.Errorf("name is unknown, expected drop=KINDS, delay=KINDS, largest=TYPE or one of %v", ListBehaviours())
 	}
 	return r, err
 }
