@@ -21,6 +21,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/wiretest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -66,6 +67,7 @@ var containers = []container{
 	{"a request", schema.MaxRequestLength, []wire.Message{&schema.Request{}}},
 	{"Committed.Publication", replyLength, []wire.Message{&schema.Bundle{}}},
 	{"a datagram", heartbeat.MaxDatagramLength, []wire.Message{&protocol.DialProbe{}, &protocol.DialAnswer{}}},
+	{"a leaf of a delta.Partial", math.MaxUint16, []wire.Message{&nametrie.Leaf{}}},
 	{"a record of the auditor's index", math.MaxUint16, []wire.Message{&audit.Record{}}},
 }
 
@@ -86,7 +88,7 @@ var checkedElsewhere = map[string]string{
 	"transport.announcement": "TestEveryHandshakeMessageFits", "transport.greeting": "TestEveryHandshakeMessageFits", "wire.Message/transport": "TestEveryHandshakeMessageFits",
 	"schema.versionedEntry": "TestEveryEntryFitsInABundle", "registry.pageProof": "TestEveryPageFitsInAReply", "state.grantProof": "TestEveryGrantProofFitsInAReply",
 	"state.cluster": "TestEveryRecordFitsInASnapshotChunk", "state.snapshotChunk": "TestEveryRecordFitsInASnapshotChunk", "wire.Message/state": "TestEveryRecordFitsInASnapshotChunk",
-	"state.keyState": "TestEveryKeyStateFitsWithoutItsRetiredRoots", "protocol.Frame": "EncodeReply",
+	"state.group": "TestEveryRecordFitsInASnapshotChunk", "state.keyState": "TestEveryKeyStateFitsWithoutItsRetiredRoots", "protocol.Frame": "EncodeReply",
 	"peermsg.Message": "TestEveryEncodingFitsInItsContainer", "issuer.Message": "TestEveryEncodingFitsInItsContainer",
 	"wire.Message/liveness": "TestEveryEncodingFitsInItsContainer", "wire.Message/livenessv3": "TestEveryEncodingFitsInItsContainer",
 }
