@@ -12,7 +12,7 @@ const (
 	estimateMargin   = 1.5
 )
 
-// minBusyWait is the estimate from which background work yields to requests.
+// minBusyWait is the estimate, beyond what distance explains, from which background work yields to requests.
 const minBusyWait = 500 * time.Millisecond
 
 // A waitEstimator predicts how long a request that arrives now will wait.
@@ -47,15 +47,16 @@ func (e *waitEstimator) sampleDrainRate(now time.Duration, hasBacklog bool) {
 	e.periodStart, e.answerCount = now, 0
 }
 
-func (e *waitEstimator) estimateWait(now time.Duration, backlog int) time.Duration {
-	if backlog == 0 {
+// estimateWait takes the number of unanswered requests, and of those in the window. The latency covers the latter.
+func (e *waitEstimator) estimateWait(now time.Duration, load, windowCount int) time.Duration {
+	if load == 0 {
 		return time.Duration(estimateMargin * float64(min(e.latency, 100*time.Millisecond)))
 	}
 	rate := e.drainRate
 	if rate == 0 {
 		rate = initialDrainRate
 	}
-	wait := e.latency + now - e.lastProgress + time.Duration(float64(backlog)/rate*float64(time.Second))
+	wait := max(e.latency, now-e.lastProgress) + time.Duration(float64(max(0, load-windowCount))/rate*float64(time.Second))
 	return time.Duration(estimateMargin * float64(wait))
 }
 
@@ -70,8 +71,9 @@ func (f *Frontend) hasBacklog() bool { return f.queue.Len() > f.queue.CountThrot
 
 // IsBusy reports whether background work would delay requests: here, or at the peers for which this
 // replica signs. A backlog ends with a full window, about two seconds after its queue is empty.
+// It can be true for ever, so no work may wait for it without a bound.
 func (f *Frontend) IsBusy() bool {
-	return f.hasBacklog() || f.EstimateWait() >= minBusyWait
+	return f.hasBacklog() || f.EstimateWait() >= minBusyWait+time.Duration(estimateMargin*float64(f.getNetworkTime()))
 }
 
 // EstimateWait also considers the peers. All replicas share the signing, so in a busy cluster one
@@ -82,5 +84,5 @@ func (f *Frontend) EstimateWait() time.Duration {
 
 // EstimateOwnWait considers this replica's backlog alone.
 func (f *Frontend) EstimateOwnWait() time.Duration {
-	return f.estimator.estimateWait(f.Scheduler.Now(), f.countLoad())
+	return f.estimator.estimateWait(f.Scheduler.Now(), f.countLoad(), f.windowRequests)
 }

@@ -99,3 +99,27 @@ func TestMassWithdrawalDeclinesHedges(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsInTransitAreNoBacklog(t *testing.T) {
+	const requestCount = 150
+	for _, test := range []struct {
+		roundTrip, latency time.Duration
+		windowCount        int
+		isBusy             bool
+	}{
+		{70 * time.Millisecond, 300 * time.Millisecond, requestCount, false},
+		{0, 40 * time.Millisecond, requestCount, false},
+		{70 * time.Millisecond, time.Second, requestCount, true},
+		{0, 400 * time.Millisecond, requestCount, true},
+		{0, 40 * time.Millisecond, 0, true},
+	} {
+		f := newFixture(t)
+		for index := range requestCount {
+			f.submitRequest(fmt.Append(nil, index))
+		}
+		f.roundTrip, f.frontend.windowRequests, f.frontend.estimator.latency = test.roundTrip, test.windowCount, test.latency
+		if isBusy := f.frontend.IsBusy(); isBusy != test.isBusy {
+			t.Errorf("IsBusy is %t with the estimate %v for %+v", isBusy, f.frontend.EstimateWait(), test)
+		}
+	}
+}

@@ -60,13 +60,13 @@ func (c *diskMaintenance) maintainLog() {
 		return
 	}
 	c.maintaining = true
-	isIdle, compress := !c.isBusy(), !c.mayDeferCompression()
+	compress := !c.mayDeferCompression()
 	size := c.executor.GetSize()
 	heads := c.collectHeads()
 	head, published := heads.Committed, heads.Published
 	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished || c.areHeadsDue)
 	c.areHeadsDue = false
-	scrub := isIdle && c.Scheduler.Now() >= c.nextScrub
+	scrub := c.Scheduler.Now() >= c.nextScrub
 	publication := c.findUnsavedPublication()
 	var passCompleted, isPublicationSaved bool
 	var err error

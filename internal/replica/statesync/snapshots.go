@@ -68,7 +68,7 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 			}
 			return m.Ledger.SaveSnapshot(head, view)
 		}, func() { m.savedSeal, m.savedSize = head.Seal, head.Size })
-	case m.IsBusy() || m.Scheduler.Now() < m.nextScrub:
+	case m.Scheduler.Now() < m.nextScrub:
 		m.runJob(func() error { return nil }, nil) // a read may have found damage
 	default:
 		m.scrubNext()
@@ -109,9 +109,9 @@ func (m *snapshotMaintenance) scrubNext() {
 	})
 }
 
-// repairSnapshots takes the next step toward a needed snapshot. It waits for a backlog of requests to drain.
+// repairSnapshots takes the next step toward a needed snapshot. Its source limits the rate.
 func (m *snapshotMaintenance) repairSnapshots() {
-	if m.isRunning || m.IsBusy() || m.Scheduler.Now() < m.nextSave {
+	if m.isRunning || m.Scheduler.Now() < m.nextSave {
 		return
 	}
 	fetched := m.repair.continueRepair()

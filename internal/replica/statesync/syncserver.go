@@ -143,10 +143,9 @@ func (s *syncServer) serveTiles(to schema.MemberID, request *peermsg.FetchTiles)
 	})
 }
 
-// offerStoredSnapshot refuses while the cluster is busy, since a repair can wait.
 func (s *syncServer) offerStoredSnapshot(to schema.MemberID, request *peermsg.FetchStoredSnapshot) {
 	client, now := s.getClient(to), s.Scheduler.Now()
-	mayRead := !s.IsBusy() && now >= client.nextStoredOffer
+	mayRead := now >= client.nextStoredOffer
 	if mayRead {
 		client.nextStoredOffer = now + storedOfferInterval
 	}
