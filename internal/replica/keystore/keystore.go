@@ -31,6 +31,8 @@ type Keys struct {
 	Next ed25519.PrivateKey
 	// Previous is the key that the link of a recovery has replaced, until its generation has a head, and otherwise nil.
 	Previous ed25519.PrivateKey
+	// Superseded holds earlier signing keys, which only decrypt the RSA shares in entries that the replica has yet to commit.
+	Superseded []SupersededKey
 	// Learner is set from a loss of data until a key generated afterwards is in force, the data is back, or a recovery names it.
 	Learner   *Learner
 	Threshold dkg.Secrets
@@ -59,6 +61,7 @@ func (l *Learner) Wire(c *wire.Codec) {
 
 // Wire implements the stored encoding.
 func (k *Keys) Wire(c *wire.Codec) {
+	wire.MarkedList(c, &k.Superseded, "\xfd", func() { wire.List(c, &k.Superseded, maxSupersededKeys) })
 	wire.MarkedList(c, &k.RSAShares, "\xff", func() { wire.List(c, &k.RSAShares, maxRSAShares) })
 	wire.MarkedList(c, (*[]byte)(&k.Previous), "\xfe", func() { c.Bytes((*[]byte)(&k.Previous), ed25519.PrivateKeySize) })
 	c.Version(1)

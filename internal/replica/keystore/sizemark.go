@@ -64,18 +64,19 @@ func (m rootlessMark) Wire(c *wire.Codec) {
 	m.wireSizes(c)
 }
 
-// A SizeFile stores a SizeMark in a key directory. Sync may run concurrently with the other methods.
+// A SizeFile stores a SizeMark in a key directory. TakeFailure may run concurrently with the other methods.
 //
-// The file holds the latest mark and then the last synced one, each with a checksum, since a power loss may tear the first.
+// The file holds two marks, each with a checksum, of which the later applies. A power loss may tear the one that is being overwritten.
 type SizeFile struct {
 	Directory disk.FS
 	Name      string
-	// SyncsEachAdvance makes Advance durable without a Sync.
-	SyncsEachAdvance bool
 
+	// latest is the mark of the last Advance, or nil before the first and after a Replace.
+	latest *SizeMark
+	// nextCopyIndex selects the copy that is not needed, as of the last Read or Advance.
+	nextCopyIndex int
 	// isRootless is set from a Read of the shorter encoding until the next Replace. An overwrite would damage both of its copies.
 	isRootless bool
-	unsynced   atomic.Pointer[SizeMark]
 	failure    atomic.Pointer[error]
 }
 
@@ -87,12 +88,18 @@ func (f *SizeFile) Read() (mark SizeMark, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return mark, nil
 	}
-	for _, format := range []wire.Message{&mark, rootlessMark{&mark}} {
-		for stored := range slices.Chunk(data, len(appendChecksum(wire.Marshal(format)))) {
-			if encoded, isIntact := splitChecksum(stored); isIntact && wire.Unmarshal(encoded, format) == nil {
-				f.isRootless = format != wire.Message(&mark)
-				return mark, nil
+	var decoded SizeMark
+	for _, format := range []wire.Message{&decoded, rootlessMark{&decoded}} {
+		isFound := false
+		for index, stored := range slices.Collect(slices.Chunk(data, len(appendChecksum(wire.Marshal(format))))) {
+			encoded, isIntact := splitChecksum(stored)
+			if isIntact && wire.Unmarshal(encoded, format) == nil && (!isFound || decoded.IsAfter(mark)) {
+				mark, isFound, f.nextCopyIndex = decoded, true, (index+1)%2
 			}
+		}
+		if isFound {
+			f.isRootless = format != wire.Message(&decoded)
+			return mark, nil
 		}
 	}
 	return SizeMark{}, errors.Join(fmt.Errorf("file %q in the key directory is corrupt", f.Name), err)
@@ -101,45 +108,55 @@ func (f *SizeFile) Read() (mark SizeMark, err error) {
 // Replace stores mark atomically and durably.
 func (f *SizeFile) Replace(mark SizeMark) error {
 	err := disk.WriteFile(f.Directory, f.Name, slices.Repeat(mark.encode(), 2), 0o600)
-	f.isRootless = f.isRootless && err != nil
+	f.isRootless, f.latest = f.isRootless && err != nil, nil
 	return err
 }
 
-// Advance overwrites the mark, which survives the process at once and a power loss after Sync.
-// If that fails it replaces the file, and fails only if the mark is not stored.
+// Advance stores mark durably. It overwrites the file, which needs no free space. If that fails it replaces the file, and
+// fails only if the mark is not stored.
 func (f *SizeFile) Advance(mark SizeMark) error {
 	if f.isRootless {
 		return f.Replace(mark)
 	}
-	if err := f.overwrite(mark.encode(), 0, f.SyncsEachAdvance); err != nil {
-		f.failure.Store(&err)
-		if replaceErr := f.Replace(mark); replaceErr != nil {
-			return fmt.Errorf("store %q in the key directory: %w; %w", f.Name, err, replaceErr)
-		}
+	err := f.overwriteCopies(mark)
+	if err == nil {
+		f.latest = &mark
+		return nil
 	}
-	f.unsynced.Store(&mark)
+	f.failure.Store(&err)
+	if replaceErr := f.Replace(mark); replaceErr != nil {
+		return fmt.Errorf("store %q in the key directory: %w; %w", f.Name, err, replaceErr)
+	}
 	return nil
 }
 
-// Sync makes the last Advance durable. It fails if an overwrite has failed since the previous call.
-func (f *SizeFile) Sync() (err error) {
-	if mark := f.unsynced.Swap(nil); mark != nil {
-		encoded := mark.encode()
-		err = f.overwrite(encoded, int64(len(encoded)), true)
+// overwriteCopies writes one copy if mark follows the other, and otherwise both.
+func (f *SizeFile) overwriteCopies(mark SizeMark) error {
+	if f.latest == nil || !mark.IsAfter(*f.latest) {
+		if err := f.overwriteNextCopy(mark.encode()); err != nil {
+			return err
+		}
 	}
+	return f.overwriteNextCopy(mark.encode())
+}
+
+// TakeFailure returns the error of an overwrite that has failed since the previous call, or nil.
+func (f *SizeFile) TakeFailure() error {
 	if failure := f.failure.Swap(nil); failure != nil {
 		return *failure
 	}
-	return err
+	return nil
 }
 
-func (f *SizeFile) overwrite(data []byte, offset int64, mustSync bool) error {
+func (f *SizeFile) overwriteNextCopy(data []byte) error {
+	offset := int64(f.nextCopyIndex * len(data))
+	f.nextCopyIndex = 1 - f.nextCopyIndex
 	file, err := disk.OpenOrCreate(f.Directory, f.Name, 0o600)
 	if err != nil {
 		return err
 	}
 	err = disk.OverwriteDamaged(file, data, offset)
-	if err == nil && mustSync {
+	if err == nil {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())

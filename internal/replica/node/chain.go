@@ -147,7 +147,9 @@ func (n *Node) selectSigningKey() error {
 	default:
 		updateKeys = n.keys.CompleteRotation
 	}
-	n.signer.UpdateRSAShares()
+	if err := n.signer.PrepareKeyRotation(); err != nil {
+		return err
+	}
 	err := updateKeys()
 	if err == nil {
 		n.logger.Info("rotated signing key", "key", schema.PublicKeyOf(n.keys.Signing))

@@ -69,7 +69,7 @@ func (d *diskHealth) checkFiles(keys *keystore.Store, marks *sizeMarks) {
 		if isProbeDue {
 			probeErr = keystore.WriteDataMark(d.keyDirectory, dataMark)
 		}
-		probeErr = cmp.Or(probeErr, marks.sync())
+		probeErr = cmp.Or(probeErr, marks.takeFailure())
 	}, func() {
 		d.isChecking, d.deletedFiles, d.probeErr = false, deletedFiles, probeErr
 		if !hasKeys {

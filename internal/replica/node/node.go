@@ -168,7 +168,6 @@ func (n *Node) Close() (err error) {
 	if !n.failed {
 		err = n.diskMaintenance.flushLog()
 	}
-	_ = n.sizeMarks.sync() // an earlier mark is still true
 	n.keys.Close()
 	n.signer.EraseShares()
 	return errors.Join(err, n.consensus.Close(), n.ledger.Close())

@@ -18,7 +18,6 @@ import (
 // The sizeMarks record in the key directory how much the WAL and the log hold. Each is advanced after an append
 // is durable and before anything is signed for it, so a start detects a rollback without the help of a peer.
 type sizeMarks struct {
-	// The mark of the log is synced each time, since a recovery revokes no lost certificate above it.
 	wal, log keystore.SizeFile
 	// peakLog stores peak, the largest value from which the mark of the log has been lowered. It outlives a
 	// loss of the data directory, and so bounds the branch that a recovery drops.
@@ -31,13 +30,13 @@ type sizeMarks struct {
 func newSizeMarks(keyDirectory disk.FS) *sizeMarks {
 	return &sizeMarks{
 		wal: keystore.SizeFile{Directory: keyDirectory, Name: keystore.WALSizeFileName},
-		log: keystore.SizeFile{Directory: keyDirectory, Name: keystore.LogSizeFileName, SyncsEachAdvance: true},
+		log: keystore.SizeFile{Directory: keyDirectory, Name: keystore.LogSizeFileName},
 
 		peakLog: keystore.SizeFile{Directory: keyDirectory, Name: keystore.PeakLogSizeFileName},
 	}
 }
 
-func (m *sizeMarks) sync() error { return errors.Join(m.wal.Sync(), m.log.Sync()) }
+func (m *sizeMarks) takeFailure() error { return errors.Join(m.wal.TakeFailure(), m.log.TakeFailure()) }
 
 // getLargestLog returns the later of the two marks of the log.
 func (m *sizeMarks) getLargestLog() keystore.SizeMark {

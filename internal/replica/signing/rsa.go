@@ -124,11 +124,28 @@ func (s *Signer) ReceiveRSA(from schema.MemberID, payload []byte) error {
 }
 
 // UpdateRSAShares stores the member's share of each new root in the committed state, and erases those of retired roots.
-// It must run before a rotation erases the signing key.
+// It then erases the superseded signing keys, to which no later dealing can be encrypted.
 func (s *Signer) UpdateRSAShares() {
 	view := s.Committer.GetView()
-	if view == nil || len(view.ListRSAKeys())+len(s.Keys.RSAShares) == 0 {
-		return
+	if view != nil && !s.StopOnError(s.storeRSAShares(view)) {
+		s.StopOnError(s.Keys.EraseSuperseded(view.Membership().Epoch))
+	}
+}
+
+// PrepareKeyRotation must precede the rotation of the signing key that the chain has put in force. Until the committed
+// state has reached that epoch, the missing entries may hold a share for the present key.
+func (s *Signer) PrepareKeyRotation() error {
+	s.UpdateRSAShares()
+	view, epoch := s.Committer.GetView(), s.GetChain().Epoch()
+	if view != nil && view.Membership().Epoch >= epoch && !s.IsStopped() {
+		return nil
+	}
+	return s.Keys.RetainForDecryption(epoch)
+}
+
+func (s *Signer) storeRSAShares(view *state.View) error {
+	if len(view.ListRSAKeys())+len(s.Keys.RSAShares) == 0 {
+		return nil
 	}
 	shares := slices.DeleteFunc(slices.Clone(s.Keys.RSAShares), func(share keystore.RSAShare) bool {
 		return int64(share.Root) < view.LogSize() && view.FindRSAKey(share.Root) == nil
@@ -144,17 +161,19 @@ func (s *Signer) UpdateRSAShares() {
 			}
 		}
 	}
-	if isChanged {
-		s.StopOnError(s.Keys.SetRSAShares(shares))
+	if !isChanged {
+		return nil
 	}
+	return s.Keys.SetRSAShares(shares)
 }
 
 func (s *Signer) decryptRSAShare(key *state.RSAKey) ([]byte, error) {
-	index := slices.IndexFunc(key.Dealing.Holders, func(holder schema.RSAHolder) bool { return holder.SigningKey == schema.PublicKeyOf(s.Keys.Signing) })
+	index := slices.IndexFunc(key.Dealing.Holders, func(holder schema.RSAHolder) bool { return s.Keys.FindDecryptionKey(holder.SigningKey) != nil })
 	if index < 0 {
 		return nil, errors.New("none is encrypted to its present key")
 	}
-	share, err := rsaissuer.DecryptShare(s.GetChain().GenesisHash(), key.Dealing.Modulus, s.Keys.Signing, key.Dealing.Holders[index].EncryptedShare)
+	holder := key.Dealing.Holders[index]
+	share, err := rsaissuer.DecryptShare(s.GetChain().GenesisHash(), key.Dealing.Modulus, s.Keys.FindDecryptionKey(holder.SigningKey), holder.EncryptedShare)
 	if group, _ := key.BuildGroup(); err == nil && !group.IsKeyShare(index, share) {
 		return nil, errors.New("its share does not match its verification key")
 	}
