@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/tiles"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/signing"
 )
 
 // branchCheckTimeout bounds how long after its start a replica without a quorum withholds its log.
@@ -116,12 +118,21 @@ func (p *process) serveFromLoop(w http.ResponseWriter, r *http.Request, buildRep
 
 // serveRevocationList serves a CRL distribution point.
 func (p *process) serveRevocationList(w http.ResponseWriter, r *http.Request) {
-	lists, name := make(chan []byte, 1), r.PathValue("name")
-	p.post(p.readerGate, func() { lists <- p.node.FindRevocationList(name) })
+	var der []byte
+	outcomes, name := make(chan error, 1), r.PathValue("name")
+	p.post(p.readerGate, func() {
+		var err error
+		der, err = p.node.FindRevocationList(name)
+		outcomes <- err
+	})
 	select {
-	case der := <-lists:
-		if der == nil {
-			http.Error(w, "this replica has no signed CRL with that name, which is <root ID>.crl", http.StatusNotFound)
+	case err := <-outcomes:
+		if errors.Is(err, signing.ErrUnknownList) {
+			http.Error(w, err.Error(), http.StatusNotFound)
+			return
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		w.Header().Set("Content-Type", "application/pkix-crl")

@@ -112,12 +112,20 @@ func (c *Committer) GetSize() int64 { return ledger.GetHeadSize(c.head) }
 // GetTargetSize returns the size of the target, or 0.
 func (c *Committer) GetTargetSize() int64 { return ledger.GetHeadSize(c.target) }
 
+// GetEarlySize returns the size that member has last cosigned if this replica has yet to execute that, and otherwise 0.
+func (c *Committer) GetEarlySize(member schema.MemberID) int64 {
+	if early := c.early[member]; len(early) > 0 {
+		return early[len(early)-1].Size
+	}
+	return 0
+}
+
 // GetExecutionLag returns by how many entries some correct peer has executed more than this replica, or 0.
 func (c *Committer) GetExecutionLag() int64 {
 	sizes := make([]int64, 0, schema.MaxMembers)
 	for _, member := range c.GetChain().Latest().Members {
-		if early := c.early[member.ID]; len(early) > 0 {
-			sizes = append(sizes, early[len(early)-1].Size)
+		if size := c.GetEarlySize(member.ID); size > 0 {
+			sizes = append(sizes, size)
 		}
 	}
 	maxFaulty := c.GetChain().Latest().MaxFaulty()

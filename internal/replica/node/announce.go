@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -16,6 +18,27 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce.MissingEnd = n.ledger.Log.FindMissingEnd(announce.Size)
 	announce.UnheardPeers, announce.WallTime = n.peers.ListUnheardPeers(), schema.TimestampOf(n.scheduler.WallTime())
 	return announce
+}
+
+// boundCommittedSize returns a size that no committed head exceeds. That needs the executed sizes of so many voters that
+// the other members are no quorum. A liar among them can hide a head, as it can serve any old CRL itself.
+func (n *Node) boundCommittedSize() (size int64, isKnown bool) {
+	var sizes []int64
+	if n.mayVote() {
+		sizes = append(sizes, n.executor.GetSize())
+	}
+	for _, member := range n.peers.ListResponsiveMembers() {
+		if member.Announced.Voting && member.Announced.Generation == n.chain.Generation() {
+			sizes = append(sizes, max(member.Announced.Size, n.committer.GetEarlySize(member.ID)))
+		}
+	}
+	membership := n.chain.Latest()
+	spareCount := len(membership.Members) - membership.Quorum()
+	if len(sizes) <= spareCount {
+		return 0, false
+	}
+	slices.Sort(sizes)
+	return sizes[spareCount], true
 }
 
 func (n *Node) announceTo(id schema.MemberID) { n.peers.Send(id, n.buildAnnounce()) }

@@ -208,6 +208,7 @@ func (n *Node) runPollTasks() {
 	n.consensus.Reconcile()
 	n.committer.RepeatCosignature()
 	n.publisher.RefreshCheckpoint()
+	n.revocations.ConfirmCurrency()
 	n.syncer.ContinueFetches()
 	if n.startup.isComplete() {
 		n.syncer.RepairSnapshots()
@@ -290,8 +291,8 @@ func (h haltingScheduler) guard(callback func()) func() {
 	}
 }
 
-// FindRevocationList returns the signed CRL that has name below a distribution point, or nil.
-func (n *Node) FindRevocationList(name string) []byte { return n.revocations.FindList(name) }
+// FindRevocationList returns the signed CRL that has name below a distribution point.
+func (n *Node) FindRevocationList(name string) ([]byte, error) { return n.revocations.FindList(name) }
 
 // CommittedSize returns the size up to which the log may be served. It is safe for concurrent use.
 func (n *Node) CommittedSize() int64 { return n.publisher.GetCommittedSize() }

@@ -102,7 +102,7 @@ func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
 	n.signer.RecordBatches(stored.Batches)
 	n.revocations.Init(signing.RevocationConfig{
 		Env: shared, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
-		MayVote: n.mayVote, IsResumed: n.recovery.IsResumed, HasQuorum: n.hasQuorum,
+		MayVote: n.mayVote, IsResumed: n.recovery.IsResumed, HasQuorum: n.hasQuorum, BoundCommittedSize: n.boundCommittedSize,
 	}, stored.Publication)
 }
 

@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -23,6 +24,12 @@ const (
 	signingDelayPerByte, maxSigningDelay = 150 * time.Nanosecond, time.Second
 )
 
+// Errors of FindList.
+var (
+	ErrUnknownList  = errors.New("no root has a CRL with that name, which is <root ID>.crl")
+	ErrListOutdated = errors.New("this replica cannot confirm that it holds the latest CRL; ask another")
+)
+
 // RevocationConfig holds the inputs of a RevocationCache.
 type RevocationConfig struct {
 	env.Env
@@ -38,6 +45,8 @@ type RevocationConfig struct {
 	IsResumed func() bool
 	// HasQuorum reports whether a quorum of voters is responsive.
 	HasQuorum func() bool
+	// BoundCommittedSize returns a size that no committed head exceeds, if enough voters are responsive to tell.
+	BoundCommittedSize func() (size int64, isKnown bool)
 }
 
 // The RevocationCache has the CRLs of each committed publication signed, one publication at a time, and serves the latest.
@@ -46,22 +55,20 @@ type RevocationCache struct {
 	// latest and served are the stored and the served form of one publication, and nil until one is signed.
 	latest *ledger.SignedPublication
 	served *publication.Signed
-	// isSigning lasts until the next publication may be signed.
-	isSigning bool
+	// signingIndex is that of the publication whose signature, or the pause after it, delays the next. It is 0 without one.
+	signingIndex int64
 	// isRestored is set while latest is from an earlier run.
 	isRestored bool
-	// startIndex is that of the committed publication when the replica had first caught up, which sets hasCaughtUp.
-	startIndex  int64
-	hasCaughtUp bool
-	waiters     publication.Waiters
-	version3    version3Patches
-	rsa         rsaLists
+	currency   listCurrency
+	waiters    publication.Waiters
+	version3   version3Patches
+	rsa        rsaLists
 }
 
 // Init must precede all other calls. stored is the result of GetLatest in an earlier run, or nil.
 func (r *RevocationCache) Init(config RevocationConfig, stored *ledger.SignedPublication) {
 	r.RevocationConfig = config
-	r.rsa = rsaLists{signatures: map[rsaissuer.Target][]byte{}, byName: map[string][]byte{}, signedIndexes: map[schema.RSARootID]int64{}, isSigning: map[schema.RSARootID]bool{}}
+	r.rsa = rsaLists{signatures: map[rsaissuer.Target][]byte{}, latest: map[schema.RSARootID]signedRSAList{}, isSigning: map[schema.RSARootID]bool{}}
 	if stored == nil {
 		return
 	}
@@ -97,40 +104,41 @@ func (r *RevocationCache) GetExpiry() schema.Timestamp {
 	return r.latest.Lists[0].Entry.NotAfter
 }
 
-// FindList returns the served DER CRL whose name below a distribution point is name, or nil. It returns
-// none that was replaced while the replica was down.
-func (r *RevocationCache) FindList(name string) []byte {
-	if r.mayHaveMissedPublication() {
-		return nil
+// FindList returns the DER CRL whose name below a distribution point is name. It returns none that may have been
+// replaced over currencyWindow ago.
+func (r *RevocationCache) FindList(name string) ([]byte, error) {
+	if r.latest == nil || !r.isCurrent(r.latest.Index) {
+		return nil, ErrListOutdated
 	}
-	for i := 0; r.latest != nil && i < len(r.latest.Lists); i++ {
-		if pki.FormatRevocationListName(r.latest.Lists[i].Entry.Issuer.Root) == name {
-			return r.served.Lists[i]
+	for i, list := range r.latest.Lists {
+		if pki.FormatRevocationListName(list.Entry.Issuer.Root) == name {
+			return r.served.Lists[i], nil
 		}
 	}
-	return r.rsa.byName[name]
+	return r.findRSAList(name)
 }
 
-// mayHaveMissedPublication reports whether latest may have been replaced while the replica was down.
-func (r *RevocationCache) mayHaveMissedPublication() bool {
-	r.recordStartIndex()
-	return !r.hasCaughtUp || r.served.GetIndex() < r.startIndex
+func (r *RevocationCache) isCurrent(publicationIndex int64) bool {
+	return r.currency.isCurrent(r.Scheduler.Now(), publicationIndex)
 }
 
-func (r *RevocationCache) recordStartIndex() {
-	if r.hasCaughtUp || !r.MayVote() || !r.IsResumed() {
+// ConfirmCurrency compares the executed state with the peers'. Call it at each poll.
+func (r *RevocationCache) ConfirmCurrency() {
+	now, executed := r.Scheduler.Now(), r.Executor.GetView()
+	if !r.IsResumed() || executed.Publication() == nil {
 		return
 	}
-	r.hasCaughtUp = true
-	if committed := r.Committer.GetView().Publication(); committed != nil {
-		r.startIndex = committed.Index
+	if size, isKnown := r.BoundCommittedSize(); isKnown {
+		r.currency.addBound(now, size)
 	}
+	r.currency.observeExecution(now, executed.LogSize(), executed.Publication().Index)
+	r.SignCommitted()
 }
 
 // canAnswerWaiter delays a restored CRL that may be outdated until the waiter's deadline. With a quorum the
 // caller has a newer one by then, from this replica or from another.
 func (r *RevocationCache) canAnswerWaiter(waiter *publication.Waiter) bool {
-	isDelayed := r.isRestored && r.mayHaveMissedPublication() && r.Scheduler.Now() < waiter.Deadline
+	isDelayed := r.isRestored && !r.isCurrent(r.served.GetIndex()) && r.Scheduler.Now() < waiter.Deadline
 	return r.served.GetIndex() >= waiter.MinIndex && !isDelayed
 }
 
@@ -165,21 +173,24 @@ func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationLi
 	return nil
 }
 
-// Refresh repeats a failed signature, and ends the calls that have waited too long.
+// Refresh starts the signatures that are due, and ends the calls that have waited too long.
 func (r *RevocationCache) Refresh() {
 	r.SignCommitted()
 	r.signLatestRSALists()
 	r.waiters.Answer(r.Scheduler, r.served, r.canAnswerWaiter)
 }
 
-// SignCommitted has a new CRL signed before a client asks, so that it can be read without a quorum.
+// SignCommitted has a new CRL signed before a client asks, so that it can be read without a quorum. The peers may have
+// forgotten a publication that is no longer current, so none is signed or waited for.
 func (r *RevocationCache) SignCommitted() {
-	r.recordStartIndex()
 	committed := r.Committer.GetView().Publication()
-	if r.isSigning || committed == nil || committed.Index <= r.served.GetIndex() || !r.HasQuorum() || !r.IsResumed() {
+	if committed == nil || committed.Index <= max(r.served.GetIndex(), r.signingIndex) || !r.HasQuorum() {
 		return
 	}
-	r.isSigning = true
+	if !r.isCurrent(committed.Index) || r.signingIndex != 0 && r.isCurrent(r.signingIndex) {
+		return
+	}
+	r.signingIndex = committed.Index
 	r.signNextList(&ledger.SignedPublication{Publication: *committed, Head: *r.Committer.GetHead()})
 }
 
@@ -194,7 +205,7 @@ func (r *RevocationCache) signNextList(signed *ledger.SignedPublication) {
 	target := issuer.Target{Kind: issuer.Certificate, Index: signed.Lists[len(signed.Signatures)].Index}
 	r.Signer.Sign([]issuer.Target{target}, issuer.BulkLane, Timeout, func(_ issuer.Target, signature schema.Signature, err error) {
 		if err != nil {
-			r.finishSigning(nil, nil, err)
+			r.finishSigning(signed, nil, err)
 			return
 		}
 		signed.Signatures = append(signed.Signatures, signature)
@@ -203,15 +214,24 @@ func (r *RevocationCache) signNextList(signed *ledger.SignedPublication) {
 }
 
 func (r *RevocationCache) finishSigning(signed *ledger.SignedPublication, served *publication.Signed, err error) {
+	allowNext := func() {
+		if r.signingIndex == signed.Index {
+			r.signingIndex = 0
+		}
+	}
+	if signed.Index <= r.served.GetIndex() {
+		allowNext()
+		return
+	}
 	if err != nil {
-		r.isSigning = false
 		r.Logger.Warn("cannot sign the revocation list", "error", err)
+		r.Scheduler.After(env.MaintenanceInterval, allowNext)
 		return
 	}
 	r.latest, r.served, r.isRestored = signed, served, false
 	r.Refresh()
 	r.Scheduler.After(min(signingDelayPerByte*time.Duration(len(served.Lists)*len(served.Lists[0])), maxSigningDelay), func() {
-		r.isSigning = false
+		allowNext()
 		r.SignCommitted()
 	})
 }

@@ -19,11 +19,30 @@ type rsaLists struct {
 	// signatures outlasts each recent publication, so no caller can have one signed twice.
 	signatures  map[rsaissuer.Target][]byte
 	waiterCount int
-	// byName has the latest DER CRL of each root, by its name below a distribution point.
-	byName map[string][]byte
-	// signedIndexes has the CRL number of each, and isSigning the roots whose next is being signed.
-	signedIndexes map[schema.RSARootID]int64
-	isSigning     map[schema.RSARootID]bool
+	// latest has the last signed CRL of each root, and isSigning the roots whose next is being signed.
+	latest    map[schema.RSARootID]signedRSAList
+	isSigning map[schema.RSARootID]bool
+}
+
+type signedRSAList struct {
+	// index is the CRL number.
+	index int64
+	der   []byte
+}
+
+// findRSAList is FindList for the RSA roots.
+func (r *RevocationCache) findRSAList(name string) ([]byte, error) {
+	for _, key := range r.Committer.GetView().ListRSAKeys() {
+		root := key.Issuer.Root
+		if !key.SignsRevocationLists() || root.FormatRevocationListName() != name {
+			continue
+		}
+		if list, isSigned := r.rsa.latest[root]; isSigned && r.isCurrent(list.index) {
+			return list.der, nil
+		}
+		return nil, ErrListOutdated
+	}
+	return nil, ErrUnknownList
 }
 
 // ServeRSASignature either returns a refusal or arranges for reply to be called.
@@ -63,15 +82,10 @@ func (r *RevocationCache) signRSAList(target rsaissuer.Target, done func([]byte,
 // signLatestRSALists has the served publication signed before a client asks, so that it can be read without a quorum.
 func (r *RevocationCache) signLatestRSALists() {
 	view, latest := r.Committer.GetView(), r.latest
-	maps.DeleteFunc(r.rsa.signedIndexes, func(root schema.RSARootID, _ int64) bool {
-		if view.FindRSAKey(root) == nil {
-			delete(r.rsa.byName, root.FormatRevocationListName())
-		}
-		return view.FindRSAKey(root) == nil
-	})
+	maps.DeleteFunc(r.rsa.latest, func(root schema.RSARootID, _ signedRSAList) bool { return view.FindRSAKey(root) == nil })
 	for _, key := range view.ListRSAKeys() {
 		root := key.Issuer.Root
-		if latest == nil || !key.SignsRevocationLists() || r.rsa.isSigning[root] || r.rsa.signedIndexes[root] == latest.Index || !r.Signer.history.isRecent(latest.Index) || !r.HasQuorum() {
+		if latest == nil || !key.SignsRevocationLists() || r.rsa.isSigning[root] || r.rsa.latest[root].index == latest.Index || !r.Signer.history.isRecent(latest.Index) || !r.HasQuorum() {
 			continue
 		}
 		r.rsa.isSigning[root] = true
@@ -87,7 +101,7 @@ func (r *RevocationCache) signLatestRSALists() {
 				der = pki.AssembleRSA(tbs, signature)
 			}, func() {
 				delete(r.rsa.isSigning, root)
-				r.rsa.byName[root.FormatRevocationListName()], r.rsa.signedIndexes[root] = der, latest.Index
+				r.rsa.latest[root] = signedRSAList{latest.Index, der}
 			})
 		})
 	}
