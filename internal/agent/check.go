@@ -34,8 +34,9 @@ func checkService(service config.Service) (problems []error) {
 		addProblem("files", new(directoryClaims).newFileStore(service.InstanceName(), service.Files).checkWritable())
 		addProblem("files", service.Files.CheckRemovedKeys())
 		if command := service.Files.ReloadCommand; len(command) > 0 {
-			_, err := exec.LookPath(command[0])
-			addProblem("files.reload_command", err)
+			if _, err := exec.LookPath(command[0]); err != nil {
+				addProblem("files.reload_command", describeCommandError(command, err))
+			}
 		}
 	}
 	if service.Workload != nil {

@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -28,7 +29,7 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	// The command starts from the descriptor, since the workload may replace the directory with a link at any time.
 	directory, err := new(pathResolver).openElement(settings.Directory, searchFlags)
 	if err != nil {
-		return fmt.Errorf("reload command %q: %w", arguments[0], err)
+		return fmt.Errorf("reload command %q: %w", redact.MaskCommand(arguments)[0], err)
 	}
 	defer directory.Close()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
@@ -46,10 +47,18 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	}
 	output, err := runWithBoundedOutput(command)
 	if err != nil {
-		// The error is logged and served at /readyz, and the other arguments may hold a password.
-		return fmt.Errorf("reload command %q: %w: %s", arguments[0], err, redact.MaskURLs(string(bytes.TrimSpace(output))))
+		return fmt.Errorf("reload command %w: %s", describeCommandError(arguments, err), redact.MaskURLs(string(bytes.TrimSpace(output))))
 	}
 	return nil
+}
+
+// describeCommandError names the program of command and the cause of err. The result is logged and served at /readyz, so
+// it omits the arguments, which package exec quotes if they are in the first element.
+func describeCommandError(command []string, err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return fmt.Errorf("%q: %w", redact.MaskCommand(command)[0], err)
 }
 
 // startGroupLeader creates a process group for a command to join, or returns groupID 0. A command that led

@@ -62,7 +62,8 @@ func newConfigCheckCommand() *cobra.Command {
 		Use:   "check",
 		Short: "Validate the host configuration and print it with every default applied",
 		Long: "Check also tests each service's users, groups, directory, reload command and ACME key on this\n" +
-			"machine, so run it as the agent's user. It changes nothing, and masks the passwords and queries of URLs.",
+			"machine, so run it as the agent's user. It changes nothing, masks the passwords and queries of URLs,\n" +
+			"and shows no argument of a reload command.",
 		Example: "  septet config check --config /etc/septet/septet.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -73,7 +74,7 @@ func newConfigCheckCommand() *cobra.Command {
 			if err := agent.CheckServices(host); err != nil {
 				return invalidInput(err)
 			}
-			maskServiceURLs(host.Services)
+			maskServiceSecrets(host.Services)
 			encoded, err := host.Encode()
 			if err != nil {
 				return err
@@ -89,16 +90,14 @@ func newConfigCheckCommand() *cobra.Command {
 	return command
 }
 
-// maskServiceURLs edits services for output. `systemctl reload` puts that of `config check` in the journal.
-func maskServiceURLs(services []config.Service) {
+// maskServiceSecrets edits services for output. `systemctl reload` puts that of `config check` in the journal.
+func maskServiceSecrets(services []config.Service) {
 	for _, service := range services {
 		if service.Health != nil {
 			service.Health.HTTP = redact.MaskURL(service.Health.HTTP)
 		}
 		if service.Files != nil {
-			for index, argument := range service.Files.ReloadCommand {
-				service.Files.ReloadCommand[index] = redact.MaskURLs(argument)
-			}
+			service.Files.ReloadCommand = redact.MaskCommand(service.Files.ReloadCommand)
 		}
 	}
 }

@@ -1,10 +1,11 @@
-// Package redact removes the secrets of URLs from text that is printed or logged.
+// Package redact removes the secrets of URLs and commands from text that is printed or logged.
 //
 // Invariant: it works on text, since the URL in an error message is often one that does not parse.
 package redact
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,8 @@ var (
 	scheme = regexp.MustCompile(`^.*?\w://`)
 	// token matches a quoted string, which may hold spaces, or a word without its final colon.
 	token = regexp.MustCompile(`"(?:[^"\\\n]|\\.)*"|\S*[^\s:]`)
+	// programArguments matches all that follows the first word, or the name of a variable.
+	programArguments = regexp.MustCompile(`(?s)([\s=]).*`)
 	// urlOrLogin matches a token that has a scheme, or that begins with USER:PASSWORD@.
 	urlOrLogin = regexp.MustCompile(`\w://|^"?[\w.%-]*:\S.*@`)
 )
@@ -35,6 +38,16 @@ func MaskURL(url string) string {
 		rest += "?" + mask
 	}
 	return prefix + rest
+}
+
+// MaskCommand returns the program of a command, and a mask for each argument. The first element may be a whole command line.
+func MaskCommand(command []string) []string {
+	if len(command) == 0 {
+		return command
+	}
+	masked := slices.Repeat([]string{mask}, len(command))
+	masked[0] = programArguments.ReplaceAllString(MaskURLs(command[0]), "${1}"+mask)
+	return masked
 }
 
 // MaskURLs applies MaskURL to each word or quoted string in text that has a scheme or a password.
