@@ -131,10 +131,12 @@ func (a *agent) listOrderableNames(name schema.InstanceName) (aliases, extraName
 	return nil, nil
 }
 
-// issueForACME uses the issuer of the instance's settings.
+// issueForACME uses the issuer and the lifetime of the instance's settings.
 func (a *agent) issueForACME(ctx context.Context, request blocking.IssueRequest) (*renewal.Certificate, error) {
-	if i := a.instances.getInstance(request.Name); i != nil {
-		request.Issuer = i.service.Issuer
+	i := a.instances.getInstance(request.Name)
+	if i == nil {
+		return nil, fmt.Errorf("instance %s is no longer configured", request.Name)
 	}
+	request.Issuer, request.Lifetime = i.service.Issuer, i.service.Lifetime.Duration
 	return a.client.Issue(ctx, request)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/schema"
@@ -47,9 +48,7 @@ func testACME(t *testing.T, cluster *harness.Cluster) {
 		group.Go(func() {
 			t.Run(client.name, func(t *testing.T) {
 				harness.RequirePrograms(t, client.program, "openssl", "curl")
-				name := strings.ToLower(client.name)
-				h := &acmeHost{host: joinManualHost(t, cluster, name), instance: schema.InstanceName{Service: client.service, Instance: name}, serverPort: fmt.Sprint(9443 + i)}
-				h.replacements = []string{"web-17", name, "w1", name, "wiki", client.service, "7755", fmt.Sprint(7755 + i), "9443", h.serverPort}
+				h := joinACMEHost(t, cluster, client.service, strings.ToLower(client.name), i)
 				if !client.usesTLS {
 					h.replacements = append(h.replacements, "acme_certificate", "# acme_certificate",
 						`acme_listen = "`+manualAddress, `acme_listen = "127.0.0.1`, "https://web-17.acme.svc."+devcluster.Domain, "http://127.0.0.1")
@@ -57,16 +56,43 @@ func testACME(t *testing.T, cluster *harness.Cluster) {
 				if strings.HasSuffix(client.name, "WithAlias") {
 					h.replacements = append([]string{"wiki.svc.", "pages.", "[service.acme]", "aliases = ['pages']\naddress = '" + manualAddress + ":443'\n[service.acme]"}, h.replacements...)
 				}
-				h.runScript(h.getBlock("acme-key")).Expect(0)
-				h.configureAgent(h.getBlock("acme-config"))
-				h.startReadyAgent()
-				waitForAddresses(t, name+".acme.svc", manualAddress)
+				h.startACMEServer()
 				client.test(t, h)
 				h.checkKeyIsNotLogged()
 			})
 		})
 	}
 	group.Wait()
+}
+
+// joinACMEHost takes an index that no other host of cluster has.
+func joinACMEHost(t *testing.T, cluster *harness.Cluster, service, name string, index int) *acmeHost {
+	h := &acmeHost{host: joinManualHost(t, cluster, name), instance: schema.InstanceName{Service: service, Instance: name}, serverPort: fmt.Sprint(9443 + index)}
+	h.replacements = []string{"web-17", name, "w1", name, "wiki", service, "7755", fmt.Sprint(7755 + index), "9443", h.serverPort}
+	return h
+}
+
+func (h *acmeHost) startACMEServer() {
+	h.runScript(h.getBlock("acme-key")).Expect(0)
+	h.configureAgent(h.getBlock("acme-config"))
+	h.startReadyAgent()
+	waitForAddresses(h.t, h.instance.Instance+".acme.svc", manualAddress)
+}
+
+func TestACMECertificateHasTheLifetimeOfItsInstance(t *testing.T) {
+	harness.RequirePrograms(t, "lego", "openssl")
+	cluster, _ := startCluster(t, time.Hour)
+	cluster.RunSeptet("apply", harness.WriteFile(t, cluster.Path("groups.toml"), getManualBlock(t, "grant")), "--timeout", harness.Timeout.String()).Expect(0)
+	h := joinACMEHost(t, cluster, "wiki", "short", 0)
+	h.replacements = append(h.replacements, "[service.acme]", "lifetime = '10m'\n[service.acme]")
+	h.startACMEServer()
+	h.runClient(h.getBlock("lego")).Expect(0)
+	prefix := h.getPath("lego/certificates/" + h.getDNSName())
+	pair, err := tls.LoadX509KeyPair(prefix+".crt", prefix+".key")
+	harness.Check(t, err)
+	if lifetime := pair.Leaf.NotAfter.Sub(pair.Leaf.NotBefore); lifetime != 10*time.Minute {
+		t.Errorf("the certificate lasts %v, expected 10m", lifetime)
+	}
 }
 
 func (h *acmeHost) getBlock(name string) string { return getManualBlock(h.t, name, h.replacements...) }
