@@ -53,22 +53,23 @@ func selectHolders(members []*member, tree schema.Tree) []*member {
 }
 
 // findTrees returns the largest of proofs that a source claims to hold, and the largest that a correct source does. Either may be nil.
-func (s *survey) findTrees(proofs []*schema.TreeProof) (claimed, held *schema.TreeProof) {
+// With acceptsLoss, the second may instead rest on the word of at most f sources.
+func (s *survey) findTrees(proofs []*schema.TreeProof, acceptsLoss bool) (claimed, held *schema.TreeProof) {
 	sources := s.listSources()
 	for _, proof := range proofs {
 		sourceCount := len(selectHolders(sources, proof.Tree))
 		if claimed == nil && sourceCount > 0 {
 			claimed = proof
 		}
-		if sourceCount > s.getMaxFaulty() || sourceCount == len(sources) && s.mayRestOnFewSources(proof.Tree) {
+		if sourceCount > s.getMaxFaulty() || acceptsLoss && sourceCount == len(sources) && s.mayRestOnFewSources(proof.Tree) {
 			return claimed, proof
 		}
 	}
 	return claimed, nil
 }
 
-// mayRestOnFewSources reports whether tree may be taken on the word of at most f sources. The others may never complete
-// their logs, since they cannot tell whether so few have pruned rightly. None of them may hold more entries than tree.
+// mayRestOnFewSources reports whether a plan that accepts a loss may keep tree although at most f sources hold it. The others
+// never complete their logs if they have a liar's snapshot. None of them may hold more entries than tree.
 func (s *survey) mayRestOnFewSources(tree schema.Tree) bool {
 	return len(selectHolders(s.listParticipants(), tree)) > s.getMaxFaulty() && len(s.selectHoldersBeforeGap(tree)) == 0
 }
@@ -80,13 +81,13 @@ func (s *survey) selectHoldersBeforeGap(tree schema.Tree) []*member {
 	})
 }
 
-// explainUnverifiedEntries says why some entries of kept may be missing from the recovered log, or returns "".
+// explainUnverifiedEntries says why some entries of kept may be missing from the recovered log, or returns "". Such a plan is not lossless.
 func (s *survey) explainUnverifiedEntries(kept schema.Tree) string {
 	switch sources := selectHolders(s.listSources(), kept); {
 	case s.lacksCompleteLog():
 		return gapWarning
 	case len(sources) <= s.getMaxFaulty():
-		return fmt.Sprintf("only %s claim a log without a gap, so the first %d entries rest on their word; keep every mirror until `septet audit` passes", formatNames(sources), kept.Size)
+		return fmt.Sprintf("only %s claim a log without a gap, so the first %d entries are lost if they withhold them", formatNames(sources), kept.Size)
 	default:
 		return ""
 	}

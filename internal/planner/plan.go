@@ -89,7 +89,7 @@ func (s *survey) measureProgress() (sum int64) {
 func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 	plan := &schema.RecoveryPlan{ParentGeneration: s.chain.Generation(), Epoch: s.chain.Epoch()}
 	var held *schema.TreeProof
-	d.claimed, held = s.findTrees(s.listProofs(p.heads))
+	d.claimed, held = s.findTrees(s.listProofs(p.heads), options.AcceptsLoss)
 	if d.err = cmp.Or(s.checkNames(options), s.checkParticipants(), s.checkNecessity()); d.err != nil {
 		return d
 	}
@@ -110,10 +110,11 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 		return d
 	}
 	s.listMembers(plan)
-	if warning := s.explainUnverifiedEntries(plan.Kept); warning != "" {
-		d.warnings = append(d.warnings, warning)
+	unverifiedWarning := s.explainUnverifiedEntries(plan.Kept)
+	if unverifiedWarning != "" {
+		d.warnings = append(d.warnings, unverifiedWarning)
 	}
-	if knownSize := p.findKnownSize(plan); s.lacksCompleteLog() || knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
+	if knownSize := p.findKnownSize(plan); unverifiedWarning != "" || knownSize > plan.Kept.Size || !s.isQuorum(s.listSigners(plan)) {
 		if d.claimed != held {
 			d.err = s.explainUnconfirmedTree(d.claimed)
 			return d

@@ -232,8 +232,8 @@ func TestLiarsWithTheOnlyCompleteLogsNeitherChooseTheKeptTreeNorHideAGap(t *test
 	f.editReplicas(func(r *fakeReplica) { r.status.LacksTiles, r.status.SizeBeforeGap = true, earlySize+1 }, 1, 2, 3, 4, 5)
 	var warning string
 	storeWarning := func(text string) { warning = text }
-	// That plan drops nothing, and r6 and r7 may be correct members that have pruned.
-	if f.requireSizes(Options{OnWarning: storeWarning}, head.Size, 0); !strings.Contains(warning, "only r6, r7") {
+	f.requireRefusal(Options{}, Lagging, "--abandon r6,r7")
+	if f.requireSizes(Options{AcceptsLoss: true, OnWarning: storeWarning}, head.Size, head.Size); !strings.Contains(warning, "only r6, r7") {
 		t.Errorf("the warning is %q, expected one that names r6 and r7", warning)
 	}
 	f.editReplicas(func(r *fakeReplica) { r.status.LogSize = earlySize }, 6, 7)

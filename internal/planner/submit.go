@@ -114,7 +114,7 @@ func (p *Planner) checkPlanIsCurrent(s *survey, plan *schema.RecoveryPlan) *Erro
 		}
 		return err
 	}
-	_, held := s.findTrees(s.listProofs(p.heads))
+	_, held := s.findTrees(s.listProofs(p.heads), true)
 	switch {
 	case plan.Epoch != s.chain.Epoch() || plan.ParentGeneration != s.chain.Generation() || p.findKnownSize(plan) > plan.GetMaxSize():
 		return newError(Rejected, nil, "the log has gone beyond the %d entries that the recovery covers; %s", plan.GetMaxSize(), replanAdvice)

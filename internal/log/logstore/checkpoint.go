@@ -169,7 +169,7 @@ func (s *Store) writeCheckpoint(w *window) error {
 		return err
 	}
 	s.checkpointSize.Store(w.tree.N)
-	s.isCheckpointComplete.Store(missing.countTiles() == 0)
+	s.checkpointCompleteStart.Store(missing.findCompleteStart())
 	// A crash here leaves journals that Open ignores. The next checkpoint removes them.
 	return removeJournals(s.directory, func(number uint64) bool { return number < s.journalNumber })
 }

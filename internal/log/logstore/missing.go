@@ -87,6 +87,14 @@ func (m *missingState) countTiles() (count int64) {
 	return count
 }
 
+// findCompleteStart returns the lowest index from which no entry is missing, or MaxSize if any hash is.
+func (m *missingState) findCompleteStart() int64 {
+	if slices.ContainsFunc(m.numbers[1:], func(set intervalSet) bool { return len(set) > 0 }) {
+		return MaxSize
+	}
+	return (m.getLevel(BundleLevel).findLastBelow(math.MaxInt64) + 1) * TileWidth
+}
+
 // validate checks that the state describes only tiles left of the edge of a log of size.
 func (m *missingState) validate(size int64) error {
 	err := checkRange("first bundle", m.firstBundle, 0, findEdgeTile(BundleLevel, size).N)
@@ -206,6 +214,12 @@ func (m *missingTiles) findEnd(level int, limit int64) int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state.getLevel(level).findLastBelow(limit) + 1
+}
+
+func (m *missingTiles) findCompleteStart() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.findCompleteStart()
 }
 
 // findFirstGap returns the number of the first missing bundle, or 0 if there is none or all before it are pruned.

@@ -21,8 +21,16 @@ func (s *Store) NextFillable(previous *tlog.Tile, limit int) []tlog.Tile {
 }
 
 // IsComplete reports whether no tile is missing, now or after a crash.
-func (s *Store) IsComplete() bool {
-	return s.isCheckpointComplete.Load() && len(s.NextMissing(1)) == 0
+func (s *Store) IsComplete() bool { return s.IsCompleteFrom(0) }
+
+// IsCompleteFrom reports whether only entries before index are missing, now or after a crash.
+func (s *Store) IsCompleteFrom(index int64) bool {
+	return max(s.checkpointCompleteStart.Load(), s.missing.findCompleteStart()) <= index
+}
+
+// HasUnsavedFills reports whether a Maintain would make IsCompleteFrom true for a lower index.
+func (s *Store) HasUnsavedFills() bool {
+	return s.missing.findCompleteStart() < s.checkpointCompleteStart.Load()
 }
 
 // FindReadableStart returns the lowest index from which no entry or hash is pruned or missing.

@@ -60,10 +60,10 @@ type Store struct {
 	maintenanceMutex sync.Mutex
 	// checkpointSize is the size in the last checkpoint. The tiles left of its edge are in files.
 	checkpointSize atomic.Int64
-	// isCheckpointComplete is set if the last checkpoint lists no missing tile.
-	isCheckpointComplete atomic.Bool
-	journalNumber        uint64
-	scrubCursor          tlog.Tile
+	// checkpointCompleteStart is the result of findCompleteStart for the last checkpoint.
+	checkpointCompleteStart atomic.Int64
+	journalNumber           uint64
+	scrubCursor             tlog.Tile
 
 	// appendMutex guards the journal and serializes changes of window.
 	appendMutex sync.Mutex
@@ -83,7 +83,7 @@ func Open(directory disk.FS) (*Store, error) {
 	s := &Store{directory: directory, scrubCursor: firstScrubTile}
 	s.checkpointSize.Store(saved.tree.N)
 	s.missing.state = saved.missing
-	s.isCheckpointComplete.Store(saved.missing.countTiles() == 0)
+	s.checkpointCompleteStart.Store(saved.missing.findCompleteStart())
 	if err := s.replayJournals(saved.journalNumber, current); err != nil {
 		return nil, fmt.Errorf("open log: %w", err)
 	}

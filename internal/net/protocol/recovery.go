@@ -40,7 +40,8 @@ type RecoveryStatus struct {
 	ExecutedTime schema.Timestamp
 	// Report is signed by the member's key. Its Member is 0 if that key is not of the latest epoch.
 	Report schema.ExecutionReport
-	// LogSize is the size of its log, whose state it holds. LacksTiles reports gaps in that log, as after a snapshot.
+	// LogSize is the size of its log, whose state it holds. LacksTiles reports gaps in that log, as after a snapshot,
+	// except for entries that it has proven to be expired.
 	LogSize    int64
 	LacksTiles bool
 	// SizeBeforeGap is the end of the entries that it holds before its first missing one, or 0 if there is no such pair.

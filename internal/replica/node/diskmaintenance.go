@@ -46,8 +46,7 @@ type diskMaintenance struct {
 // mayDeferCompression reports whether a backlog goes first. New entries are durable in the log's journal.
 func (c *diskMaintenance) mayDeferCompression() bool {
 	// The end of a backfill cannot wait: a recovery counts only complete logs as sources, and the requests of a halted cluster never drain.
-	isBackfillUnsaved := !c.Ledger.Log.IsComplete() && len(c.Ledger.Log.NextMissing(1)) == 0
-	return c.isBusy() && !isBackfillUnsaved && c.executor.GetSize()-c.compressedSize < maxUncompressedEntries
+	return c.isBusy() && !c.Ledger.Log.HasUnsavedFills() && c.executor.GetSize()-c.compressedSize < maxUncompressedEntries
 }
 
 // updateThrottle slows a running compression that would not start now.

@@ -46,6 +46,7 @@ func (n *Node) wireLifecycle(shared env.Env) {
 	n.recovery.Init(recovery.Config{
 		Env: shared, Keys: n.keys, Executor: &n.executor, Committer: &n.committer, LegacyRecords: n.legacyRecords,
 		GetLargestLog: n.sizeMarks.getLargestLog, MayAppend: n.mayAppend, FetchTree: n.syncer.FetchTree, OnPromised: n.consensus.Reconcile,
+		LacksUnexpiredTiles: n.syncer.LacksUnexpiredTiles,
 	})
 	n.loadBranchStatus()
 	n.renewer.Init(renewal.Config{

@@ -52,7 +52,8 @@ func (f *fixture) restart() {
 	f.Init(recovery.Config{
 		Env: env, Keys: keys, Executor: f, Committer: f, LegacyRecords: new(recovery.LegacyRecords), OnPromised: func() {},
 		GetLargestLog: func() keystore.SizeMark { return f.largestLog }, MayAppend: func() bool { return true },
-		FetchTree: func(tree schema.Tree) { f.fetchedTrees = append(f.fetchedTrees, tree) },
+		LacksUnexpiredTiles: func() bool { return false },
+		FetchTree:           func(tree schema.Tree) { f.fetchedTrees = append(f.fetchedTrees, tree) },
 	})
 	f.RequireNoError(f.StoreControl())
 }

@@ -34,6 +34,8 @@ type Config struct {
 	MayAppend func() bool
 	// FetchTree asks the peers for the next entries toward a tree that consensus has decided.
 	FetchTree func(schema.Tree)
+	// LacksUnexpiredTiles reports a gap in the log that no pruning explains.
+	LacksUnexpiredTiles func() bool
 	// OnPromised is called once MayVote has become false, before the signature is returned.
 	OnPromised func()
 }

@@ -18,7 +18,7 @@ func (p *Participant) Prepare(call *protocol.PrepareRecovery) *protocol.Recovery
 	status := &protocol.RecoveryStatus{
 		Phase: p.GetPhase(), Epoch: chain.Epoch(), Generation: chain.Generation(), SignedGeneration: p.Keys.Record.Promise.Generation,
 		LearnerNonce: p.Keys.GetLearnerMark(), ExecutedSize: largest.Size, IsExecutedSizeKnown: p.isExecutedSizeKnown(), ExecutedTime: largest.PeakSealTime,
-		Report: p.signReport(largest.GetTree()), LogSize: p.Executor.GetSize(), LacksTiles: !p.Ledger.Log.IsComplete(), SizeBeforeGap: p.Ledger.Log.FindSizeBeforeGap(),
+		Report: p.signReport(largest.GetTree()), LogSize: p.Executor.GetSize(), LacksTiles: p.LacksUnexpiredTiles(), SizeBeforeGap: p.Ledger.Log.FindSizeBeforeGap(),
 		Head: p.Committer.GetHead(), Control: *control.Record, ControlSize: control.Size, PromisedMembers: p.listPromisedMembers(),
 	}
 	if target := p.Committer.GetTarget(); target != nil && target.Size > status.LogSize {

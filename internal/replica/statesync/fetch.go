@@ -46,22 +46,29 @@ func (c *Config) getCommonFirstIndex() int64 {
 	return 0
 }
 
-// findUnavailableEnd returns the index after the last missing bundle that precedes an admin recovery, if a source has
-// pruned that bundle and no member stores it, or else 0. The recovery may have left at most f members that have pruned.
-// A member that does not answer may store the bundle, unless the admins accept its loss.
-// The source may lie, so pruning up to the result also requires an expiryProof.
+// findUnavailableEnd returns the index after the last missing bundle, if 1 to f sources have pruned that bundle and no responsive
+// member stores it, or else 0. A loss of data may have left at most f members that have pruned. The source may lie, so the
+// entries before the result count as pruned only with an expiryProof.
 func (c *Config) findUnavailableEnd() int64 {
-	end := c.Ledger.Log.FindMissingEnd(c.Ledger.Log.Size())
-	if end == 0 || end > c.GetProgress().RecoveredSize {
-		return 0
-	}
-	sources, isPruned := c.Peers.ListResponsiveMembers(), false
-	for _, source := range sources {
+	end, isPruned := c.Ledger.Log.FindMissingEnd(c.Ledger.Log.Size()), false
+	for _, source := range c.Peers.ListResponsiveMembers() {
 		if source.Announced.FirstIndex >= end {
 			isPruned = true
 		} else if source.Announced.MissingEnd != end {
 			return 0
 		}
+	}
+	if !isPruned || end <= c.getCommonFirstIndex() {
+		return 0
+	}
+	return end
+}
+
+// mayAbandon reports whether the expired entries before end, a result of findUnavailableEnd, may be given up. They must
+// precede an admin recovery. A member that does not answer may store them, unless the admins accept its loss.
+func (c *Config) mayAbandon(end int64) bool {
+	if end == 0 || end > c.GetProgress().RecoveredSize {
+		return false
 	}
 	membership := c.GetChain().Latest()
 	requiredCount := len(membership.Members)
@@ -71,10 +78,7 @@ func (c *Config) findUnavailableEnd() int64 {
 	if c.Peers.IsMember() {
 		requiredCount--
 	}
-	if !isPruned || len(sources) < requiredCount {
-		return 0
-	}
-	return end
+	return len(c.Peers.ListResponsiveMembers()) >= requiredCount
 }
 
 // A fetchTimer times one request at a time.

@@ -33,6 +33,8 @@ type snapshotMaintenance struct {
 	// isRunning is set while a job owns the snapshot files and expiry.
 	isRunning bool
 	expiry    expiryProof
+	// expiredEnd is the largest index before which expiry has proven that a correct member may prune.
+	expiredEnd int64
 	// isRequired makes the next snapshot due at once.
 	isRequired    bool
 	savedSeal     schema.Seal
@@ -187,6 +189,8 @@ func (m *snapshotMaintenance) runJob(work func() error, done func()) {
 	m.isRunning = true
 	_, view := m.GetCommitted()
 	chain, firstIndex, unavailableEnd := m.GetChain(), m.getCommonFirstIndex(), m.findUnavailableEnd()
+	mayAbandon := m.mayAbandon(unavailableEnd)
+	var expiredEnd int64
 	var needs ledger.SnapshotNeeds
 	var err, listErr error
 	m.Scheduler.Go(sched.Urgent, func() {
@@ -194,8 +198,12 @@ func (m *snapshotMaintenance) runJob(work func() error, done func()) {
 		if err != nil {
 			return
 		}
-		expiredEnd, proofNeeds := m.proveExpiry(unavailableEnd, view)
-		err = m.Ledger.AbandonBundles(max(firstIndex, expiredEnd))
+		var proofNeeds []ledger.AgeRange
+		expiredEnd, proofNeeds = m.proveExpiry(unavailableEnd, view)
+		if mayAbandon {
+			firstIndex = max(firstIndex, expiredEnd)
+		}
+		err = m.Ledger.AbandonBundles(firstIndex)
 		if err == nil {
 			needs, listErr = m.Ledger.ListSnapshotNeeds(chain, view.Seal().Age, view.Parameters().Retention)
 			needs.Past = append(needs.Past, proofNeeds...)
@@ -208,6 +216,7 @@ func (m *snapshotMaintenance) runJob(work func() error, done func()) {
 			m.Logger.Warn("cannot inspect the snapshots", "error", listErr)
 		}
 		m.isRunning, m.isRequired = false, m.isRequired || needs.Current
+		m.expiredEnd = max(m.expiredEnd, expiredEnd)
 		m.repair.setNeeds(needs.Past)
 		if done != nil {
 			done()

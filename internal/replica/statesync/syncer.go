@@ -162,6 +162,11 @@ func (s *Syncer) MeasureBackfillStall() time.Duration {
 	return s.config.Scheduler.Now() - s.backfill.lastProgress
 }
 
+// LacksUnexpiredTiles reports whether a hash is missing, or an entry that is not proven to have expired.
+func (s *Syncer) LacksUnexpiredTiles() bool {
+	return !s.config.Ledger.Log.IsCompleteFrom(s.snapshots.expiredEnd)
+}
+
 // GetBackfillStatus returns nil if the ledger holds the retained log.
 func (s *Syncer) GetBackfillStatus() *protocol.BackfillStatus {
 	stored := s.config.Ledger

@@ -285,7 +285,11 @@ func TestLyingSurvivorsCannotMakeMembersPruneRetainedEntries(t *testing.T) {
 	})
 	restartAsLearners(t, cluster, lost)
 	require(t, cluster.RunFor(10*time.Second))
-	recoverCluster(t, cluster, planner.Options{})
+	require(t, cluster.RunFor(initialRetention))
+	if names := requireNoPlan(t, cluster, planner.Options{}, planner.Lagging); !slices.Equal(names, []string{"r1", "r2"}) {
+		t.Errorf("the refusal of a lossless plan names %v, expected the survivors", names)
+	}
+	recoverCluster(t, cluster, planner.Options{AcceptsLoss: true})
 	require(t, cluster.WaitUntilServing(time.Minute, lost...))
 	require(t, cluster.RunFor(initialRetention+10*time.Second))
 	for _, replica := range lost {

@@ -215,7 +215,7 @@ func TestLearnersConfirmTheLogOnceTheOnlySurvivorsServeItsTiles(t *testing.T) {
 	if status := getRecoveryStatus(t, learners[0]); !status.LacksTiles {
 		t.Fatalf("%s has a complete log of %d entries, expected a snapshot", learners[0].Name, status.LogSize)
 	}
-	requireNoPlan(t, cluster, planner.Options{}, planner.LossNotAccepted)
+	requireNoPlan(t, cluster, planner.Options{}, planner.Lagging)
 	cluster.Lie(survivors)
 	require(t, cluster.RunFor(10*time.Second))
 	if getRecoveryStatus(t, learners[0]).LacksTiles {

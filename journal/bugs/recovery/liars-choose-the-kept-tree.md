@@ -15,7 +15,7 @@ If no participant has a complete log, the plan needs `--accept-loss`, and the co
 | Always requiring more than f complete logs | Two correct survivors beside three learners with a liar's snapshot had no recovery. |
 | Requiring them unless the others have a later snapshot | Two correct survivors with a pruned log had none, since learners never take the word of so few that entries are pruned. |
 
-**Limit.** Two survivors that claim the whole log and withhold entries look like two that have pruned. That plan drops nothing, and any copy can fill the gap later, so it gets only the warning.
+**Limit.** Two survivors that claim the whole log and withhold entries looked like two that have pruned, and got only the warning. That is [since fixed](lossless-plan-keeps-withheld-gap.md).
 
 **Rejected.** Forbidding a restored learner the snapshot of fewer than three peers. If two correct survivors have pruned beyond the mirror, that snapshot is the only way to lose nothing.
 
