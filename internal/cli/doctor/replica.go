@@ -71,6 +71,9 @@ func (r *Report) checkGenesisFile(settings *config.Replica) *schema.Genesis {
 	if _, err := ledger.CheckGenesisBinding(disk.Directory(settings.DataDirectory), genesis.Hash()); err != nil {
 		r.fail(err.Error(), "Check genesis_file and data_directory, and run `septet doctor` as the user that runs the replica.")
 	}
+	if err := ledger.CheckRestoreComplete(disk.Directory(settings.DataDirectory)); err != nil {
+		r.fail(err.Error(), "The replica does not start until a restore into %s has succeeded.", settings.DataDirectory)
+	}
 	end("%s is approved by its admins, with hash %s", genesis.Domain, genesis.Hash())
 	return genesis
 }

@@ -35,7 +35,8 @@ type RestoredLog struct {
 }
 
 // Restore fills an empty or absent data directory with the largest log that the client's sources
-// serve. It writes no write-ahead log, so the replica starts as a learner.
+// serve. It writes no write-ahead log, so the replica starts as a learner. It replaces what an interrupted
+// Restore has left, on which no replica starts.
 func Restore(ctx context.Context, client *logclient.Client, dataDirectory string, logger *slog.Logger) (restored *RestoredLog, err error) {
 	tree, _, err := client.OpenLatest(ctx, nil, 0)
 	if err != nil {
@@ -50,10 +51,8 @@ func Restore(ctx context.Context, client *logclient.Client, dataDirectory string
 		return nil, err
 	}
 	defer lock.Close()
-	if names, err := listData(directory); err != nil {
+	if err := beginRestore(directory); err != nil {
 		return nil, err
-	} else if len(names) > 0 {
-		return nil, fmt.Errorf("%w: %s holds %s", ErrNotEmpty, directory, names[0])
 	}
 	err = restoreRecoveries(ctx, client, tree, directory)
 	if err == nil {
@@ -63,20 +62,55 @@ func Restore(ctx context.Context, client *logclient.Client, dataDirectory string
 		restored, err = saveLatestSnapshot(ctx, tree, directory, logger)
 	}
 	if err != nil {
-		names, _ := listData(directory)
-		for _, name := range names {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dataDirectory, name)))
+		if removeErr := removeData(directory); removeErr != nil {
+			return nil, errors.Join(err, removeErr)
 		}
-		return nil, err
+		return nil, errors.Join(err, endRestore(directory))
 	}
-	return restored, nil
+	return restored, endRestore(directory)
 }
 
-// listData returns the names in directory, except the one that a file system creates.
+// beginRestore leaves directory with only the marker.
+func beginRestore(directory disk.Directory) error {
+	if ledger.CheckRestoreComplete(directory) != nil {
+		return removeData(directory)
+	}
+	names, err := listData(directory)
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%w: %s holds %s", ErrNotEmpty, directory, names[0])
+	}
+	marker, err := directory.Create(ledger.RestoreMarkerName, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), directory.Sync())
+}
+
+// endRestore removes the marker once all other changes of directory are durable.
+func endRestore(directory disk.Directory) error {
+	if err := directory.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(directory.Remove(ledger.RestoreMarkerName), directory.Sync())
+}
+
+// removeData removes all that listData returns.
+func removeData(directory disk.Directory) error {
+	names, err := listData(directory)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(string(directory), name)))
+	}
+	return err
+}
+
+// listData returns the names in directory, except the marker and the one that a file system creates.
 func listData(directory disk.FS) (names []string, err error) {
 	all, err := directory.List()
 	for _, name := range all {
-		if name != "lost+found" {
+		if name != "lost+found" && name != ledger.RestoreMarkerName {
 			names = append(names, name)
 		}
 	}

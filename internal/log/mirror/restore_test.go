@@ -1,9 +1,13 @@
 package mirror
 
 import (
+	"errors"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -72,4 +76,33 @@ func (f *fixture) setRetention(retention time.Duration) {
 	parameters := *f.Machine.View().Parameters()
 	parameters.Retention = retention
 	f.Execute(f.Sign("admin", &schema.SetParameters{Parameters: parameters}))
+}
+
+// A copy of the directory during a request of the restore is what a kill at that moment leaves.
+func TestKilledRestoreIsMarkedAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.growAndPrune()
+	data, logger, handler := t.TempDir(), slog.New(slog.DiscardHandler), f.NewHandler()
+	remains := filepath.Join(t.TempDir(), "remains")
+	copyData := sync.OnceValue(func() error { return os.CopyFS(remains, os.DirFS(data)) })
+	source := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "snapshot") {
+			_ = copyData() // checked below
+		}
+		handler.ServeHTTP(w, r)
+	})
+	expected := testutil.Must(Restore(t.Context(), f.NewClient(source), data, logger))
+	testutil.RequireNoError(t, errors.Join(copyData(), ledger.CheckRestoreComplete(disk.Directory(data))))
+	if err := ledger.CheckRestoreComplete(disk.Directory(remains)); !errors.Is(err, ledger.ErrRestoreIncomplete) {
+		t.Errorf("the remains give %v, expected %v", err, ledger.ErrRestoreIncomplete)
+	}
+
+	restored, err := Restore(t.Context(), f.NewClient(handler), remains, logger)
+	if err != nil || *restored != *expected {
+		t.Fatalf("the repeated restore gives %v and %v, expected %v", restored, err, expected)
+	}
+	if _, err := Restore(t.Context(), f.NewClient(handler), remains, logger); !errors.Is(err, ErrNotEmpty) {
+		t.Errorf("a restore after a complete one gives %v, expected %v", err, ErrNotEmpty)
+	}
 }

@@ -39,6 +39,9 @@ func Init(keyDirectory, dataDirectory disk.FS, random io.Reader) (schema.PublicK
 }
 
 func (n *Node) openStorage() (err error) {
+	if err := ledger.CheckRestoreComplete(n.config.DataDirectory); err != nil {
+		return err
+	}
 	// The previous process may have ended between a rename and its sync.
 	if err := n.config.KeyDirectory.Sync(); err != nil {
 		return fmt.Errorf("sync the key directory: %w", err)

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"errors"
+	"log/slog"
 	"path"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logstore"
+	"github.com/lomafreight/septet/internal/replica/node"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
@@ -298,5 +301,17 @@ func TestScrubRewritesSmallFilesAndFetchesDamagedEvidence(t *testing.T) {
 		}
 		s.CheckEvidence()
 		require(t, s.Err())
+	}
+}
+
+func TestReplicaDoesNotStartOnAnIncompleteRestore(t *testing.T) {
+	cluster, _ := bootIdleCluster(t, state.MaxStateVersion)
+	replica := cluster.Replicas[6]
+	replica.Crash()
+	require(t, disk.WriteFile(replica.Data, ledger.RestoreMarkerName, nil, 0o600))
+	_, err := node.Open(node.Config{Name: replica.Name, Genesis: cluster.Genesis, KeyDirectory: replica.Keys, DataDirectory: replica.Data,
+		Scheduler: &process{replica: replica}, Logger: slog.New(slog.DiscardHandler)})
+	if !errors.Is(err, ledger.ErrRestoreIncomplete) {
+		t.Errorf("the start gives %v, expected %v", err, ledger.ErrRestoreIncomplete)
 	}
 }
