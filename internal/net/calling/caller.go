@@ -198,6 +198,9 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 		}
 		return true
 	}
+	if index := slices.IndexFunc(candidates, c.isWorkingRelay); index > 0 && call.IsRedundant && !c.isConnected(candidates[0]) {
+		moveToFront(candidates, index) // The better relay gets the optional attempt, with its dial.
+	}
 	r := c.chooseReplica(call, candidates, false)
 	for r != nil && !call.isUrgent() && !r.hasOpenWindow() {
 		if !c.isWindowStuck(r) {
@@ -214,6 +217,11 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 	// An urgent call does not rely on a dial, so that the failure of any other attempt starts the next at once.
 	call.startAttempt(r, call.isUrgent() && c.needsDial(r) && slices.ContainsFunc(c.replicas, c.isConnected))
 	return true
+}
+
+// isWorkingRelay reports whether r is a connected relay that has neither a penalty nor an overdue answer.
+func (c *Caller[K]) isWorkingRelay(r *replicaState[K]) bool {
+	return c.config.SilenceTimeout > 0 && c.isConnected(r) && c.getNow() >= r.penaltyEnd && !c.isUnresponsive(r)
 }
 
 // isWindowStuck reports whether r has acknowledged none of a full window for the timeout. No result may come to expose

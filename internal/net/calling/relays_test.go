@@ -41,3 +41,21 @@ func TestSilentRelaysGetOneFurtherDialUnlessTheLoopLags(t *testing.T) {
 		}
 	}
 }
+
+// The ranks change when the log's list of relays does, and the penalty of a dead relay ends.
+func TestRequestDoesNotWaitForDialsBesideAWorkingRelay(t *testing.T) {
+	f := &fixture{T: t}
+	var relays []calling.Replica[*replica]
+	for rank := range 3 {
+		relays = append(relays, calling.Replica[*replica]{Key: &replica{dropsDials: true, pending: map[*attempt]bool{}}, Rank: rank})
+	}
+	working := relays[2].Key
+	working.dropsDials, working.state, working.behaviour = false, calling.Connected, serveAfter(commitLatency)
+	f.caller = calling.New(calling.Config[*replica]{
+		Scheduler: &f.Virtual, Random: rand.New(rand.NewPCG(1, 2)), SilenceTimeout: 750 * time.Millisecond,
+		GetConnectionState: func(r *replica) calling.ConnectionState { return r.state }, Disconnect: func(*replica) {},
+	}, relays, 1)
+	f.startRequests(1)
+	f.requireResults(1, roundTrip+commitLatency)
+	f.expectBetween("dials of the preferred relay", relays[0].Key.dialCount, 1, 1)
+}

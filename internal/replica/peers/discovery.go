@@ -19,7 +19,7 @@ const chainFetchInterval = time.Second
 func (t *Table) fetchChains() {
 	var addresses []string
 	for _, other := range t.list {
-		if !t.IsResponsive(other) {
+		if !t.IsResponsive(other) || other.Channel == protocol.ChannelDown { // its last announcement may follow the disconnection
 			addresses = append(addresses, other.addresses...)
 		}
 	}

@@ -149,7 +149,7 @@ func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationLi
 	case !r.IsResumed():
 		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s waits for the first head after an admin recovery", r.Name)
 	case executed == nil:
-		return protocol.RefuseFor(time.Second, schema.Unavailable, "the log holds no revocation list yet")
+		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s", r.Executor.GetView().ExplainMissingPublication())
 	case executed.Index < query.MinIndex:
 		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "latest revocation list has index %d, expected at least %d", executed.Index, query.MinIndex)
 	case query.MinIndex == 0 && !r.MayVote():

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +27,11 @@ func bootWithRetention(t *testing.T, retention time.Duration) (*Cluster, *Worklo
 	t.Parallel()
 	parameters := schema.DefaultParameters(retention)
 	parameters.Retention = retention
-	cluster := New(Options{Seed: *seedFlag, Parameters: parameters})
+	options := Options{Seed: *seedFlag, Parameters: parameters}
+	if *logFlag {
+		options.Log = os.Stderr
+	}
+	cluster := New(options)
 	workload, err := cluster.Boot(0)
 	require(t, err)
 	return cluster, workload
