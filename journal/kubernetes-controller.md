@@ -33,7 +33,7 @@ The leader is the host's process `kubernetes`, and a successor [adopts](incarnat
 
 - **controller-runtime's election is the wrong one.** Its leader exits when it cannot renew the Lease. After an outage of the API server of 21 s, every pod would then
   be marked down while it runs. Here the Lease only chooses: the adoption fences the old process, and a resource version guards each answer. A leader stays until it sees another holder or its own adoption.
-- A leader that reaches the API server and not the replicas would keep the Lease and send no heartbeat. A pod now competes only while a quorum confirms its CRL.
+- A leader that reaches the API server and not the replicas would keep the Lease and send no heartbeat. A pod now competes only while a quorum answers its syncs. Requiring the announced CRL as well could end a term during any fetch of it.
 - An adopted agent registers again under a random label, which is right for a clone. For a former leader it would bring back the endpoints of pods that have since gone, so it stops.
 
 The process test found that client-go's `ReleaseOnCancel` lets a paused leader release its successor's Lease: it reads the new resource version, and compares the holder that it

@@ -233,6 +233,8 @@ func runModel(t *testing.T, seed uint64, supportsStreaming bool) {
 		}
 		m.requireConvergence()
 	}
+	m.podAPI.mutex.Lock()
+	defer m.podAPI.mutex.Unlock()
 	if server := m.podAPI; supportsStreaming && server.streamedCount == 0 || !supportsStreaming && server.pagedCount == 0 {
 		t.Errorf("%d lists were paged and %d streamed, with supportsStreaming %t", server.pagedCount, server.streamedCount, supportsStreaming)
 	}

@@ -69,9 +69,14 @@ func (f *Follower) getList() (list *revocation.List, confirmedAt time.Time) {
 	return list, f.confirmedAt
 }
 
+// isSynced reports whether a quorum has answered a sync in the last 5 seconds. The CRL that it announces may be on its way.
+func (f *Follower) isSynced() bool {
+	_, err := f.Client.Core().Lookups.Lookup(names.RevocationListQuery)
+	return err == nil
+}
+
 // DependsOnPolls reports whether a poll has confirmed the CRL in the last 5 seconds, and no sync has.
 func (f *Follower) DependsOnPolls() bool {
 	_, confirmedAt := f.getList()
-	_, isCurrent := f.Client.RevocationList()
-	return !isCurrent && time.Since(confirmedAt) < names.MaxStaleness
+	return !f.isSynced() && time.Since(confirmedAt) < names.MaxStaleness
 }

@@ -106,11 +106,8 @@ func (s *Source) HasList() bool { return s.latest.Load() != nil }
 // IsCurrent reports whether the CRL has every revocation that is older than maxListAge.
 func (s *Source) IsCurrent() bool { return s.latest.Load().isCurrent() }
 
-// HasQuorum reports whether a quorum has accepted the host's key and confirmed the CRL in the last 5 seconds. It implies HasList.
-func (s *Source) HasQuorum() bool {
-	_, isCurrent := s.Follower.Client.RevocationList()
-	return isCurrent && s.HasList()
-}
+// HasQuorum reports whether a quorum has accepted the host's key in the last 5 seconds. It implies HasList.
+func (s *Source) HasQuorum() bool { return s.HasList() && s.Follower.isSynced() }
 
 // GetList returns the latest confirmed CRL. It requires HasList.
 func (s *Source) GetList() *revocation.List { return s.latest.Load().list }
