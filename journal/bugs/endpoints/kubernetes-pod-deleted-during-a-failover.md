@@ -8,6 +8,9 @@
 
 **Fix.** After both subscriptions the controller queues every key that it has declared. The other subscribers keep no state from before their subscription.
 
+The same tester saw a deleted pod resolve for 7 s after a graceful handover. That was the reconciler's grace period, in which the original of a cloned host can register again. A former leader stops
+instead, and the successor's list follows the adoption, so the controller skips it.
+
 **Cost.** None: the queue holds a key once.
 
 **Test.** `TestEndpointsFollowTheModelThroughFailoversAndFaults` fails in 8 of its 40 runs without it.

@@ -109,6 +109,7 @@ func (r *Registry) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r.client.Post(func() {
+		r.endpoints.SkipGracePeriod() // A former leader never registers again.
 		r.endpoints.Adoptions.Subscribe(func(struct{}) {
 			cancel(ErrAdopted)
 			r.client.Core().Lifetime.Cancel(ErrAdopted)

@@ -165,8 +165,7 @@ func (m *model) advancePod(name string, labels map[string]string, hasGracePeriod
 }
 
 // startProcess returns the function that starts a term of the process, after it has ended the previous one.
-func (m *model) startProcess() (startTerm func()) {
-	ctx := klog.NewContext(m.t.Context(), klog.Logger{})
+func (m *model) startProcess(ctx context.Context) (startTerm func()) {
 	pods := objects.NewStore[objects.Pod](corev1.SchemeGroupVersion.WithKind("Pod"), m.podAPI)
 	services := objects.NewStore[objects.Service](corev1.SchemeGroupVersion.WithKind("Service"), m.serviceAPI)
 	go pods.Run(ctx)
@@ -215,7 +214,12 @@ func runModel(t *testing.T, seed uint64, supportsStreaming bool) {
 		pods:       map[string]*corev1.Pod{}, services: map[string]*corev1.Service{},
 		expected: map[string]bool{}, registered: map[string]bool{}, withdrawn: map[string]bool{},
 	}
-	processes := []func(){m.startProcess(), m.startProcess()}
+	ctx, stopProcesses := context.WithCancel(klog.NewContext(t.Context(), klog.Logger{}))
+	t.Cleanup(func() {
+		stopProcesses()
+		time.Sleep(time.Minute) // The calls that are sleeping must end before the bubble does.
+	})
+	processes := []func(){m.startProcess(ctx), m.startProcess(ctx)}
 	processes[0]()
 	for round := 0; round < 8 && !t.Failed(); round++ {
 		for range 80 {
