@@ -46,6 +46,7 @@ var sampleOperations = []Operation{
 	&ReportLostRetirement{},
 	&OpenIncarnation{}, &MarkIncarnationsDown{},
 	&AddRSARoot{}, &CertifyRSARoot{}, &ActivateRSARoot{}, &RetireRSARoot{}, &AcknowledgeRSAShare{}, &EnableJWTKey{}, &IssueJWT{},
+	&CancelRequest{},
 }
 
 // optionalFields have samples of their own, so that the others keep the bytes of state version 1.

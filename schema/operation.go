@@ -26,7 +26,7 @@ const (
 // The tags are part of the log format: never renumber them.
 var operations = wire.NewUnion(map[uint8]Operation{
 	1: &Issue{}, 2: &Register{}, 3: &Deregister{}, 4: &Enroll{}, 5: &RotateHostKey{}, 6: &RenewEnrolment{}, 8: &MarkHostUp{}, 9: &MarkSenderUp{},
-	10: &OpenIncarnation{}, 15: &Release{},
+	10: &OpenIncarnation{}, 14: &CancelRequest{}, 15: &Release{},
 
 	16: &SetGroup{}, 17: &DeleteGroup{}, 18: &CreateToken{}, 19: &RevokeToken{},
 	20: &RevokeCertificate{}, 21: &RevokeInstance{}, 22: &RevokeHost{}, 23: &RevokeHostAndTokens{},

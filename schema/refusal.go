@@ -45,6 +45,11 @@ func (c RefusalCode) String() string {
 // Temporary reports whether the same request may succeed later with no other change.
 func (c RefusalCode) Temporary() bool { return c == Overloaded || c == Unavailable }
 
+// EndsRequest reports whether no later state accepts a request that a correct replica has refused with the code.
+func (c RefusalCode) EndsRequest() bool {
+	return c == Malformed || c == Superseded || c == Expired || c == IncarnationEnded
+}
+
 // A Refusal is one replica's reason for not serving a request. It is never final by itself.
 type Refusal struct {
 	Code   RefusalCode

@@ -139,7 +139,7 @@ func (s *session) commitOperation(ctx context.Context, operation schema.Operatio
 	for _, key := range keys {
 		file.Sign(key)
 	}
-	return s.Submit(ctx, file.Request)
+	return s.SubmitOnce(ctx, file.Request, keys[0])
 }
 
 // prepareRequest returns an unsigned request, which any change that the command has not seen supersedes.

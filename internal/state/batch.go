@@ -90,7 +90,7 @@ func (c *SignatureCache) VerifyRequests(genesis schema.Hash, encoded [][]byte) [
 
 func checkSyntax(genesis schema.Hash, request *schema.Request) VerifiedRequest {
 	verified := VerifiedRequest{Request: request, ID: request.ID(genesis)}
-	if name := GetTargetName(request.Operation); name != nil {
+	if name := schema.GetTargetName(request.Operation); name != nil {
 		verified.targetKey = makeInstanceKey(*name)
 	}
 	if err := validateOperation(request.Operation); err != nil {

@@ -51,9 +51,11 @@ func newChurnGenerator(t testing.TB, shape churnShape) *churnGenerator {
 			key := makeChurnHostKey(number)
 			enroll := &schema.Enroll{Host: fmt.Sprintf("host-%06d", number), Datacenter: fmt.Sprint("region-", number%3), HostKey: key}
 			enrolments = append(enrolments, g.makeRequest(g.deriveKey("fleet"), enroll, schema.Approval{Key: key}))
-			openings = append(openings, g.makeRequest(key, &schema.OpenIncarnation{Process: schema.AgentProcess}))
 		}
 		g.executeUnreplayed(enrolments)
+		for index := range enrolments {
+			openings = append(openings, g.makeRequest(makeChurnHostKey(first+index), &schema.OpenIncarnation{Process: schema.AgentProcess}))
+		}
 		for _, outcome := range g.executeUnreplayed(openings).Outcomes {
 			g.incarnations = append(g.incarnations, schema.IncarnationID(outcome.Index))
 		}

@@ -23,6 +23,8 @@ func loadDeadline(key trie.Key, value []byte) time.Duration {
 		return decodeRecord[host](value).getDeadline()
 	case kindPrincipal:
 		return decodeRecord[principal](value).getDeadline()
+	case kindKeyActivity:
+		return decodeRecord[keyActivity](value).getDeadline()
 	case kindAbsenceNotice:
 		return decodeRecord[absenceNotice](value).getDeadline()
 	default:

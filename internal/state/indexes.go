@@ -21,6 +21,8 @@ type indexes struct {
 	deferred []timer
 	// minRequestExpiry is at most the number of every request record, so that a scan need not pass the deletions in an overlay.
 	minRequestExpiry int64
+	// supersedingEnd exceeds the index of every entry that checkNotCancelled can find. It is 0 until its first use.
+	supersedingEnd int64
 	// owned has the keys of the instances of each host.
 	owned     map[string]keyList
 	ownedKeys keyStore

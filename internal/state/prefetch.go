@@ -73,7 +73,7 @@ func (v *View) PrefetchInstances(operations []schema.Operation) {
 	for group := range slices.Chunk(operations, prefetchCount) {
 		keys := make([]trie.Key, 0, prefetchCount)
 		for _, operation := range group {
-			if name := GetTargetName(operation); name != nil {
+			if name := schema.GetTargetName(operation); name != nil {
 				keys = append(keys, makeInstanceKey(*name))
 			}
 		}
@@ -113,21 +113,5 @@ func getTargetName(request *VerifiedRequest) *schema.InstanceName {
 	if request.Request == nil {
 		return nil
 	}
-	return GetTargetName(request.Operation)
-}
-
-// GetTargetName returns the instance of an operation that a host can sign, or nil.
-func GetTargetName(operation schema.Operation) *schema.InstanceName {
-	switch o := operation.(type) {
-	case *schema.Issue:
-		return &o.Name
-	case *schema.Register:
-		return &o.Name
-	case *schema.Release:
-		return &o.Name
-	case *schema.Deregister:
-		return &o.Name
-	default:
-		return nil
-	}
+	return schema.GetTargetName(request.Operation)
 }

@@ -49,6 +49,8 @@ const (
 const (
 	kindForgottenHead recordKind = 48
 	kindForgottenPage recordKind = 49
+
+	kindKeyActivity recordKind = 56
 )
 
 // newRecord returns an empty record of a kind, or nil for an unknown kind.
@@ -74,6 +76,8 @@ func newRecord(kind recordKind) wire.Message {
 		return new(certificatePage)
 	case kindRequest:
 		return new(committedRequest)
+	case kindKeyActivity:
+		return new(keyActivity)
 	case kindRevocation:
 		return new(revocation)
 	case kindRelay:

@@ -83,6 +83,9 @@ func (t *transaction) planRequest(request *VerifiedRequest) (effect, Outcome) {
 		}
 		return nil, Outcome{Refusal: refusal}
 	}
+	if refusal := t.checkNotCancelled(request); refusal != nil {
+		return nil, Outcome{Refusal: refusal}
+	}
 	return t.planWithinCostLimit(request, target)
 }
 
@@ -151,6 +154,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planMarkHostUp(request)
 	case *schema.MarkSenderUp:
 		return t.planMarkSenderUp(request, o)
+	case *schema.CancelRequest:
+		return t.planCancelRequest(request, o)
 	case *schema.RenewEnrolment:
 		return t.planRenewEnrolment(request)
 	case *schema.SetGroup, *schema.DeleteGroup, *schema.CreateToken, *schema.RevokeToken,

@@ -135,6 +135,9 @@ type Rules struct {
 
 	// State version 5: batches and outcomes.
 
+	// An author may cancel its request, and the registration of a key supersedes the requests that it has signed before.
+	CancelsRequests bool `since:"5"`
+
 	// State version 5: limits of the encoding.
 
 	// State version 5: endpoints and claims.

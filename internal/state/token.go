@@ -128,6 +128,7 @@ func (t *transaction) planCreateToken(request *VerifiedRequest, scope scope, o *
 		}
 		t.storeRecord(key, record)
 		t.indexes.addTimer(record.getDeadline(), key)
+		t.recordRegistration(o.TokenKey)
 	}, t.checkUnusedKey(o.TokenKey)
 }
 

@@ -208,6 +208,9 @@ func (t *transaction) storeRecord(key trie.Key, record wire.Message) {
 }
 
 func (t *transaction) storePrincipal(key schema.PublicKey, role principalRole, name string) {
+	if t.rules.CancelsRequests && role != roleRetired && loadPrincipal(t.records, key).Role != role {
+		t.recordRegistration(key)
+	}
 	t.storeRecord(kindPrincipal.hashKey(key[:]), &principal{Role: role, Name: name})
 	delete(t.cache.authors, key)
 }

@@ -40,6 +40,11 @@ func validateOperation(operation schema.Operation) error {
 		return cmp.Or(validateEndpointName(o.Name), validateAddress(o.Address), o.Options.Validate(o.Address))
 	case *schema.Deregister:
 		return validateEndpointName(o.Name)
+	case *schema.CancelRequest:
+		if o.Name == (schema.InstanceName{}) {
+			return nil
+		}
+		return validateEndpointName(o.Name)
 	case *schema.Release:
 		return o.Name.Validate()
 	case *schema.OpenIncarnation:

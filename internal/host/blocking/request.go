@@ -22,6 +22,11 @@ func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.R
 	return c.execute(ctx, submit.Request{Signed: request})
 }
 
+// SubmitOnce is Submit for a request that nobody submits again. It cancels a rejected one with the key of its author.
+func (c *Client) SubmitOnce(ctx context.Context, request *schema.Request, author ed25519.PrivateKey) (*schema.Receipt, error) {
+	return c.execute(ctx, submit.Request{Signed: request, Signers: []ed25519.PrivateKey{author}})
+}
+
 // Execute signs a request for operation with the keys of author and approvers, and commits it once.
 func (c *Client) Execute(ctx context.Context, operation schema.Operation, author ed25519.PrivateKey, approvers ...ed25519.PrivateKey) (*schema.Receipt, error) {
 	request := submit.Request{Build: submit.Fixed(operation), Signers: append([]ed25519.PrivateKey{author}, approvers...)}

@@ -22,6 +22,8 @@ type Options struct {
 	WaitsAtRelays bool
 	// IsRedundant sends a request to f+1 replicas, or two relays, at once.
 	IsRedundant bool
+	// SkipsConfirmation reports a rejection, as unconfirmed, without waiting for the other replicas that have the request.
+	SkipsConfirmation bool
 	// HedgesEarly dials all replicas once f+1 of them send nothing.
 	HedgesEarly bool
 	// IsProxied, FirstRank and MinTimeout are those of calling.Call.

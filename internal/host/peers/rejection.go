@@ -32,8 +32,7 @@ func (e *UnconfirmedRejectionError) Error() string {
 func (c *call) needsConfirmation() bool {
 	_, isSubmit := c.message.(*protocol.Submit)
 	_, isForwarded := c.message.(*protocol.RelayedSubmit)
-	code := c.rejection.Refusal.Code
-	return (isSubmit || isForwarded) && code != schema.Malformed && code != schema.Superseded && code != schema.Expired && code != schema.IncarnationEnded
+	return (isSubmit || isForwarded) && !c.rejection.Refusal.Code.EndsRequest()
 }
 
 // startConfirmation runs within a verification, after which the call advances. It ends the unsent exchanges.
@@ -45,7 +44,11 @@ func (c *call) startConfirmation(rejection *RejectedError) {
 		c.exchanges = nil
 		return
 	}
-	c.scope.After(rejectionTimeout, c.scope.Close)
+	timeout := rejectionTimeout
+	if c.options.SkipsConfirmation {
+		timeout = 0
+	}
+	c.scope.After(timeout, c.scope.Close)
 }
 
 // getConfirmedError returns an *UnavailableError if a correct replica may still have the request committed.

@@ -25,12 +25,14 @@ type execution struct {
 	done    func(*Result, error)
 	// refused is the latest signed request that the members have refused as superseded or expired, or nil.
 	refused *schema.Request
+	// cancelled is nil, unless the execution commits the cancellation of that request.
+	cancelled *schema.Request
 }
 
 // startAttempt sends the request, which head dates unless it is already signed.
 func (e *execution) startAttempt(head *schema.Head) {
 	if e.request.Signed != nil {
-		e.sendWithinQuota(head, e.request.Signed, nil, e.done)
+		e.sendUntilFinal(head, e.request.Signed, e.request.Signers, e.done)
 		return
 	}
 	operation, signers := e.request.Build(head), e.request.Signers
@@ -49,7 +51,7 @@ func (e *execution) startAttempt(head *schema.Head) {
 	issue, isShared := operation.(*schema.Issue)
 	isShared = isShared && len(signers) == 1 && head.Seal.StateVersion >= 2
 	sendSigned := func() {
-		e.sendWithinQuota(head, request, signers, func(result *Result, err error) {
+		e.sendUntilFinal(head, request, signers, func(result *Result, err error) {
 			if isShared {
 				e.signer.finishRequest()
 			}
@@ -123,7 +125,8 @@ func (e *execution) sendRequest(head *schema.Head, request *schema.Request, sign
 	sent := Result{Request: request, Signers: signers, IsByHost: hostKey != nil && request.Author == schema.PublicKeyOf(hostKey)}
 	mayBePublished := request.Path != nil // Another request may have published a shared signature.
 	options := peers.Options{
-		Route: selectRoute(request.Operation), IsRedundant: true, OnSent: func() { mayBePublished = true },
+		Route: selectRoute(cmp.Or(e.cancelled, request).Operation), IsRedundant: true, OnSent: func() { mayBePublished = true },
+		SkipsConfirmation: e.cancelled != nil || e.mayCancel(signers),
 	}
 	e.checkClockSkew(e.scope, request.Operation, env.ThenRun(done, func() {
 		sentEpoch, needsCertificate := store.GetChain().Epoch(), e.request.NeedsCertificate

@@ -95,7 +95,7 @@ func renewWhileIdle(e *env.Env, scope *sched.Scope, renewAt time.Duration, takeC
 
 func (s *Submitter) renewEnrolment(scope *sched.Scope) {
 	callScope := scope.WithTimeout(enrolmentPollInterval / 2)
-	s.Execute(callScope, Request{Build: func(head *schema.Head) schema.Operation {
+	s.Execute(callScope, Request{IsRepeated: true, Build: func(head *schema.Head) schema.Operation {
 		if head.Seal.StateVersion == 1 {
 			return nil
 		}

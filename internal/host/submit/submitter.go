@@ -1,8 +1,8 @@
 // Package submit signs a host's requests, commits them, and decides their outcome.
 //
 // Invariants: fewer than f+1 members can neither make a request fail nor make the host sign it again. A
-// *peers.RejectedError says that the call has not changed the log, a *peers.UnavailableError that no replica has
-// received the request, and every other failure of a request that was sent is an *OutcomeUnknownError.
+// *peers.RejectedError says that the call has not committed the request and, for one that it may cancel, that nobody can. A
+// *peers.UnavailableError says that no replica has received the request, and every other failure is an *OutcomeUnknownError.
 package submit
 
 import (
@@ -50,7 +50,8 @@ type Request struct {
 	// Build runs each time that a sequence number is drawn, so a higher one always carries the later intent.
 	// It runs again only if its last request has not committed, and no longer can.
 	Build func(head *schema.Head) schema.Operation
-	// Signers holds the author and then the approvers. If it is nil, the host key signs.
+	// Signers holds the author and then the approvers. If it is nil, the host key signs. With Signed,
+	// it lets the call cancel that request.
 	Signers []ed25519.PrivateKey
 	// Validity, unless 0, replaces Config.Validity.
 	Validity time.Duration
@@ -61,6 +62,7 @@ type Request struct {
 	// FailsOverQuota makes a refusal as schema.QuotaExceeded end the call, which otherwise waits for the quota.
 	FailsOverQuota bool
 	// IsRepeated says that the caller sends the operation again after a rejection, so that a late commit does no harm.
+	// The rejected request is then not cancelled.
 	IsRepeated bool
 }
 
@@ -77,7 +79,7 @@ type Result struct {
 	Leaf             *x509.Certificate
 	BundleVersion    int64
 	BlindedSignature []byte
-	// Signers is nil for a Request.Signed, unless it has completed a RotateHostKey.
+	// Signers is that of the Request for a Request.Signed, unless it has completed a RotateHostKey.
 	Signers []ed25519.PrivateKey
 	// IsByHost says that the author was the host key when the request was sent.
 	IsByHost bool

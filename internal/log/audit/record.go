@@ -174,7 +174,7 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	}
 	record := Record{Index: index, Time: view.Seal().Time.Time().UTC(), Operation: GetTypeName(request.Operation)}
 	var name schema.InstanceName
-	target := state.GetTargetName(request.Operation)
+	target := schema.GetTargetName(request.Operation)
 	if target != nil {
 		name = *target
 	}

@@ -101,7 +101,7 @@ func (r *Recorder) RecordRefusal(now time.Time, signer string, operation schema.
 		return
 	}
 	added := Refusal{Time: now.UTC(), Signer: signer, Operation: reflect.TypeOf(operation).Elem().Name(), Code: refusal.Code.String(), Reason: refusal.Reason}
-	if name := state.GetTargetName(operation); name != nil {
+	if name := schema.GetTargetName(operation); name != nil {
 		added.Instance = *name
 	}
 	r.mutex.Lock()

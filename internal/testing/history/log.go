@@ -79,6 +79,7 @@ func (c *checker) replayLog(log [][]byte) {
 	}
 	root, _ := x509.ParseCertificate(c.chain.getLatest().rootCertificate) // verifyWrite reports an invalid root.
 	roots, members, names := rootModel{}, newMemberModel(c.chain), newNameModel(c.chain.genesis)
+	cancellations := newCancellationModel(c.chain.genesis)
 	var nextSampleCount int64
 	c.createTimelines()
 	for s, err := range decodeSlots(log) {
@@ -88,6 +89,9 @@ func (c *checker) replayLog(log [][]byte) {
 		}
 		c.recordResult(Issuance, nil, roots.applySlot(s, root))
 		c.recordResult(KeyChanges, nil, members.applySlot(s))
+		if err := cancellations.applySlot(s); err != nil {
+			c.recordResult(Outcomes, nil, err)
+		}
 		if s.recovery != nil {
 			version := max(names.stateVersion, s.recovery.parameters.stateVersion, recoveryStateVersion)
 			names.parameters = s.recovery.parameters

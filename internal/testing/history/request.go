@@ -20,6 +20,7 @@ const (
 	tagMarkHostUp           = 8
 	tagMarkSenderUp         = 9
 	tagOpenIncarnation      = 10
+	tagCancelRequest        = 14
 	tagRelease              = 15
 	tagSetGroup             = 16
 	tagDeleteGroup          = 17
@@ -70,6 +71,7 @@ type request struct {
 	grant                        grant
 	path                         *signaturePath
 	root                         uint64
+	cancelledID                  tlog.Hash
 	revokedIndex                 int64
 	usesRSA                      bool
 	rsa                          rsaIssuer
@@ -226,6 +228,8 @@ func (d *decoder) readOperation(r *request) {
 		_, _, _ = d.readLabel(), d.readKey(), readList(d, 255, (*decoder).readPattern)
 	case 33: // SetAdmins
 		d.readAdmins()
+	case tagCancelRequest:
+		r.cancelledID, _, _ = d.readHash(), d.readInt64(), d.readInstanceName()
 	case 6, 37: // RenewEnrolment, RefreshShares
 	case tagReplaceRoot:
 	case 39, 55: // RotateRoot, ReportLostLifetime

@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/host/peers"
+	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -158,4 +163,110 @@ func holdMessages(cluster *Cluster, isHeld func(from, to *Replica, message peerm
 			cluster.After(time.Duration(index)*time.Millisecond, deliver)
 		}
 	}
+}
+
+// rejectAtLiars returns the error of a call whose request two liars refuse at once, and submit themselves later.
+func rejectAtLiars(t *testing.T, cluster *Cluster, client *Client, operation schema.Operation) (err error) {
+	t.Helper()
+	cluster.Lie(cluster.Replicas[5:], "false-refusals")
+	client.Prefer(cluster.Replicas[5:]...)
+	hasEnded := false
+	client.Submitter.ExecuteAtLatestHead(client.Lifetime, submit.Request{Build: submit.Fixed(operation)}, func(_ *submit.Result, result error) {
+		err, hasEnded = result, true
+	})
+	require(t, cluster.RunUntil(time.Second, "the call has ended", func() bool { return hasEnded }))
+	if cluster.Replicas[5].CountLies("false-refusals")+cluster.Replicas[6].CountLies("false-refusals") == 0 {
+		t.Fatal("no liar has received the request")
+	}
+	return err
+}
+
+func TestLiarsCannotCommitARejectedRequestOnceItsCauseHasEnded(t *testing.T) {
+	t.Parallel()
+	grant := schema.Grant{Services: []string{"web"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: 1, OperationsPerMinute: 60}
+	register := func(instance string) *schema.Register {
+		return &schema.Register{Name: schema.InstanceName{Service: "web", Instance: instance}, Address: "10.0.0.1:443"}
+	}
+	// Each function returns the client, and the function that ends the cause of the refusal.
+	for code, prepare := range map[schema.RefusalCode]func(*testing.T, *Workload) (*Client, func()){
+		schema.Conflict: func(t *testing.T, workload *Workload) (*Client, func()) {
+			host := enrollHostileHosts(t, workload, 1)[0]
+			require(t, workload.Administer(&schema.SetGroup{Group: "hostile", Grant: grant}))
+			require(t, host.Commit(register("held"), host.Key))
+			return host, func() { require(t, workload.Commit(&schema.Release{Name: register("held").Name}, host.Key)) }
+		},
+		schema.Unauthorized: func(t *testing.T, workload *Workload) (*Client, func()) {
+			host, token := workload.cluster.NewClient(), workload.cluster.GenerateKey()
+			require(t, workload.Administer(&schema.SetGroup{Group: "web", Grant: grant}))
+			require(t, workload.Administer(&schema.CreateToken{TokenKey: schema.PublicKeyOf(token), Group: "web", Lifetime: time.Hour, MaxUses: 1}))
+			return host, func() {
+				require(t, workload.Commit(&schema.Enroll{Host: "late", Datacenter: "dc0", HostKey: schema.PublicKeyOf(host.Key)}, token, host.Key))
+			}
+		},
+	} {
+		t.Run(code.String(), func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+			workload.Avoid(cluster.Replicas[5:]...)
+			host, endCause := prepare(t, workload)
+			if err := rejectAtLiars(t, cluster, host, register("rejected")); !peers.IsRejected(err, code) {
+				t.Fatalf("the error is %v, expected a rejection as %v", err, code)
+			}
+			endCause()
+			require(t, cluster.RunFor(5*time.Second))
+			if _, found := cluster.Replicas[0].Node.CommittedView().FindInstance(register("rejected").Name); found {
+				t.Error("the request has committed after its rejection")
+			}
+		})
+	}
+}
+
+// A liar commits the request after three correct replicas have refused it, and before its cancellation.
+func TestRequestThatCommitsBeforeItsCancellationSucceeds(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	host := enrollHostileHosts(t, workload, 1)[0]
+	grant := schema.Grant{Services: []string{"other"}, Networks: []string{"10.0.0.0/8"}, MaxInstances: 1, OperationsPerMinute: 60}
+	require(t, workload.Administer(&schema.SetGroup{Group: "hostile", Grant: grant}))
+	require(t, host.Commit(&schema.RenewEnrolment{}, host.Key))
+	operation := &schema.Register{Name: schema.InstanceName{Service: "web", Instance: "a"}, Address: "10.0.0.1:443"}
+	request, err := schema.NewRequest(cluster.Genesis.Hash(), host.Key, schema.NextSequence(0, host.head.Size), host.head.Seal.Age+requestValidity, operation)
+	require(t, err)
+	refusalCount, hasEnded := 0, false
+	host.DropsReply = func(reply protocol.Message) bool {
+		if isType[*protocol.Refused](reply) {
+			refusalCount++
+		}
+		return false
+	}
+	releaseCancellation := holdMessages(cluster, func(_, _ *Replica, message peermsg.Message) bool {
+		return slices.ContainsFunc(listForwarded(message), func(request *schema.Request) bool { return isType[*schema.CancelRequest](request.Operation) })
+	})
+	host.Avoid(cluster.Replicas[0])
+	host.Submitter.Execute(host.Lifetime, submit.Request{Signed: request, Signers: []ed25519.PrivateKey{host.Key}}, func(_ *submit.Result, result error) {
+		err, hasEnded = result, true
+	})
+	require(t, cluster.RunUntil(time.Second, "three replicas have refused", func() bool { return refusalCount >= 3 }))
+	grant.Services = []string{"web"}
+	require(t, workload.Administer(&schema.SetGroup{Group: "hostile", Grant: grant}))
+	isCommitted := false
+	workload.Call(cluster.Replicas[0], &protocol.Submit{Request: request.Marshal()}, func(reply protocol.Message, _ error) {
+		isCommitted = isCommitted || isType[*protocol.Committed](reply)
+	})
+	require(t, cluster.RunUntil(time.Second, "the kept request commits", func() bool { return isCommitted }))
+	releaseCancellation()
+	require(t, cluster.RunUntil(5*time.Second, "the call has ended", func() bool { return hasEnded }))
+	require(t, err)
+}
+
+func listForwarded(message peermsg.Message) (requests []*schema.Request) {
+	var encodings [][]byte
+	switch message := message.(type) {
+	case *peermsg.Forward:
+		encodings = message.Requests
+	case *peermsg.Watch:
+		encodings = message.Requests
+	}
+	for _, encoded := range encodings {
+		requests = append(requests, testutil.Must(schema.ParseRequest(encoded)))
+	}
+	return requests
 }
