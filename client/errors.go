@@ -28,9 +28,9 @@ var (
 // A RejectedError says that f+1 members refused a call with the same code, so that at least one
 // honest member did.
 //
-// The call has not changed the log, although an earlier call with the same request may have.
-// A request that is Malformed, Superseded or Expired can no longer commit. One with another code
-// remains valid until its expiry, so a faulty replica that has kept it may commit it if the state changes by then.
+// The call has not committed the request, although an earlier call with the same request may have. From state
+// version 5 nobody else can either, if the call has signed it. A request that was passed to Submit stays valid until
+// its expiry, unless it is Malformed, Superseded or Expired. So does one of an Identity, which keeps trying.
 //
 // Its fields are:
 //
@@ -73,7 +73,7 @@ type ReplicaError = peers.ReplicaError
 // committed, or may still commit until the log's age passes Request.Expiry. Passing Request to
 // Submit again is safe, and until then returns the original entry if there is one.
 //
-// Rejection is set if f+1 members have refused the request, and another replica may have forwarded it.
+// Rejection is set if f+1 members have refused the request, and it could not be cancelled.
 // The request then commits only if the cause of the refusal ends. The fields are:
 //
 //	Request   *schema.Request

@@ -24,7 +24,8 @@ func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.R
 }
 
 // Execute signs a request for operation with the keys of author and approvers, and commits it once. It signs
-// another only if the request is superseded or has expired, and has not committed. Its errors are Submit's.
+// another only if the request is superseded or has expired, and has not committed. Its errors are Submit's,
+// and it cancels a request before it reports its rejection.
 func (c *Client) Execute(ctx context.Context, operation schema.Operation, author ed25519.PrivateKey, approvers ...ed25519.PrivateKey) (*schema.Receipt, error) {
 	return c.inner.Execute(ctx, operation, author, approvers...)
 }

@@ -98,6 +98,9 @@ func newRequestSubmitCommand() *cobra.Command {
 		}
 		startedAt := time.Now()
 		receipt, err := s.Submit(ctx, file.Request)
+		if rejected, isRejected := errors.AsType[*client.RejectedError](err); isRejected && !rejected.Refusal.Code.EndsRequest() {
+			return fmt.Errorf("%w; whoever has the request can submit it again until log age %s", err, config.FormatDuration(file.Request.Expiry.Round(time.Second)))
+		}
 		if err != nil {
 			return explainValidityRefusal(err, file.Request, s.Head(), time.Since(startedAt))
 		}

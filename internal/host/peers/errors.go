@@ -16,9 +16,9 @@ var ErrNoQuorum = errors.New("no quorum")
 // A RejectedError says that f+1 members refused a call with the same code, so that at least one
 // honest member did.
 //
-// The call has not changed the log, although an earlier call with the same request may have.
-// A request that is Malformed, Superseded or Expired can no longer commit. One with another code
-// remains valid until its expiry, so a faulty replica that has kept it may commit it if the state changes by then.
+// The call has not changed the log, although an earlier call with the same request may have. Unless
+// schema.RefusalCode.EndsRequest holds, a faulty replica that has kept the request may commit it in a later state.
+// Package submit prevents that.
 type RejectedError struct {
 	// Refusal is the one that most of the members gave.
 	Refusal schema.Refusal

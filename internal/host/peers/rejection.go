@@ -14,6 +14,7 @@ import (
 
 // A refusal leaves no entry. So a replica that has admitted a request in an earlier state can have it committed in a
 // later one, after f+1 others have refused it. This file reports a rejection only if no correct replica can do that.
+// It serves the requests that package submit does not cancel.
 
 // rejectionTimeout is how long a rejected call waits for the other replicas that have received its request.
 const rejectionTimeout = 5 * time.Second

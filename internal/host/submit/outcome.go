@@ -25,7 +25,7 @@ type OutcomeUnknownError struct {
 	Request *schema.Request
 	// Cause is, or wraps, a *peers.UnavailableError.
 	Cause error
-	// Rejection is set if f+1 members have refused the request, and another replica may have forwarded it.
+	// Rejection is set if f+1 members have refused the request, and another replica may have forwarded it or its cancellation has failed.
 	// The request then commits only if the cause of the refusal ends.
 	Rejection *peers.RejectedError
 }

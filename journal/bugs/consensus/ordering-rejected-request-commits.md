@@ -20,8 +20,8 @@ for at least 32,768 requests. A copy that precedes a refusal is neither pooled n
 - The forwarder's own slot. A backup that fetches the entries would forward the copy with a later one.
 - Logging refusals. It is the only complete remedy, and lets anybody fill the log.
 
-**What remains.** A faulty replica can keep a request and commit it later. By the code, so can a bundle that an entry replica sent before a refusal, if it arrives
-after the leader has fetched the refusing batch and the state has changed. No test has shown that.
+**What remained.** A faulty replica could keep a request and commit it later. By the code, so could a bundle that an entry replica sent before a refusal, if it arrived
+after the leader had fetched the refusing batch and the state had changed. [State version 5 ends both](liar-commits-rejected-request.md).
 Refusals at admission have [a fix of their own](ordering-admission-refusal-commits.md).
 
 **Failed attempt.** The first test passed without the fix. It submitted through the simulated client, and only one of its two requests was ever watched.
