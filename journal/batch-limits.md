@@ -32,6 +32,7 @@ that executes such a batch complains. The entry replica keeps the request, and f
 
 **A correct leader never exceeds one.** It fills a batch through `state.BatchBudget`, which counts each request as if it used its limit.
 A request without room stays at the front of its sender's window, and others pass it. The urgent lanes get at most half of the RSA requests.
+A window holds at most 256 such requests. My first version had no such bound, so a paced leader would have repeated the dry runs of 16,000 in each slot.
 
 **Members time only what that leader takes in turn.** These requests are called limited.
 - A member forwards and times one costly request for each origin, and `64 / n / f` RSA requests, which is four. The others wait in its queue.

@@ -17,6 +17,10 @@ const (
 	maxUrgentCost = MaxWindowCost / 2
 )
 
+// maxLimitedCount bounds the limited requests that wait in a window, since each batch may examine them again. A correct
+// sender has at most 64 RSA requests of its own, and 80 that it watches.
+const maxLimitedCount = 256
+
 // A Pool holds verified requests at the leader, from their arrival until their slot has executed.
 // It proposes each once, however many members send it.
 //
@@ -66,6 +70,8 @@ type window struct {
 	queue  []*poolEntry
 	// postponed is empty except within TakeBatch.
 	postponed []*poolEntry
+	// limitedCount is that of the limited entries in both.
+	limitedCount int
 	// cost covers the queue, and what was taken from it and has not executed.
 	cost int
 }
@@ -79,7 +85,7 @@ func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, l
 		selected, maxCost = &p.urgent, maxUrgentCost
 	}
 	w := selected.getWindow(sender)
-	if w.cost >= maxCost {
+	if w.cost >= maxCost || limited != nil && w.limitedCount >= maxLimitedCount {
 		return false
 	}
 	entry := p.getEntry(digest)
@@ -89,6 +95,7 @@ func (p *Pool) Add(sender schema.MemberID, digest schema.Hash, request []byte, l
 	entry.request, entry.limited = request, limited
 	entry.windows, w.queue = append(entry.windows, w), append(w.queue, entry)
 	w.cost += MeasureCost(len(request))
+	w.countLimited(entry, 1)
 	return true
 }
 
@@ -126,6 +133,7 @@ func (p *Pool) TakeFirst(isSelected func(sender schema.MemberID, digest schema.H
 		if index >= 0 {
 			entry := w.queue[index]
 			w.queue = slices.Delete(w.queue, index, index+1)
+			w.countLimited(entry, -1)
 			entry.isTaken, entry.windows, p.proposed = true, append(entry.windows[:0], w), append(p.proposed, entry)
 			return entry.request, entry.limited
 		}
@@ -204,6 +212,7 @@ func (p *Pool) takeEntries(l *lane, taken []*poolEntry, maxCount, maxBytes int, 
 			break
 		}
 		entry := w.popEntry()
+		w.countLimited(entry, -1)
 		entry.isTaken, entry.windows = true, append(entry.windows[:0], w)
 		taken, usedBytes, emptyCount = append(taken, entry), usedBytes+len(entry.request), 0
 	}
@@ -239,12 +248,19 @@ func (p *Pool) skipUnselected(w *window, isUrgent bool, selectLimited Selector) 
 func (p *Pool) discardFirst(w *window) {
 	entry := w.popEntry()
 	w.cost -= MeasureCost(len(entry.request))
+	w.countLimited(entry, -1)
 	if entry.isTaken {
 		return
 	}
 	entry.windows = slices.DeleteFunc(entry.windows, func(other *window) bool { return other == w })
 	if len(entry.windows) == 0 {
 		delete(p.entries, entry.digest)
+	}
+}
+
+func (w *window) countLimited(entry *poolEntry, change int) {
+	if entry.limited != nil {
+		w.limitedCount += change
 	}
 }
 

@@ -137,3 +137,28 @@ func TestPoolKeepsPostponedRequestsInOrderAndForgetsDiscardedOnes(t *testing.T) 
 		t.Errorf("pool holds %d requests, expected 0", pool.Len())
 	}
 }
+
+func TestPoolBoundsTheLimitedRequestsOfAWindow(t *testing.T) {
+	var pool Pool
+	number := 0
+	countAdded := func() (count int) {
+		for range 2 * maxLimitedCount {
+			if number++; pool.Add(1, sha256.Sum256(fmt.Append(nil, number)), []byte("-"), new(schema.Request), false) {
+				count++
+			}
+		}
+		return count
+	}
+	initialCount, selections := countAdded(), []Selection{Take, Postpone, Discard}
+	pool.TakeFirst(func(schema.MemberID, schema.Hash) bool { return true })
+	pool.TakeBatch(100, 100, func(schema.MemberID, *schema.Request, bool) Selection {
+		if len(selections) == 0 {
+			return Postpone
+		}
+		defer func() { selections = selections[1:] }()
+		return selections[0]
+	})
+	if laterCount := countAdded(); initialCount != maxLimitedCount || laterCount != 3 || !addRequest(&pool, 1, "other", false) {
+		t.Errorf("pool took %d limited requests and then %d, expected %d and 3, and any other", initialCount, laterCount, maxLimitedCount)
+	}
+}

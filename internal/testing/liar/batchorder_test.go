@@ -161,7 +161,7 @@ func TestRSARequestsForSeveralBatchesReplaceNoLeader(t *testing.T) {
 		return all[len(all)-count:]
 	}
 	for _, liar := range s.liars {
-		forward := &peermsg.Forward{Urgent: true, Slot: math.MaxUint64, Requests: signRSAIssues(4 * state.MaxRSARequestsPerBatch)}
+		forward := &peermsg.Forward{Urgent: true, Slot: math.MaxUint64, Requests: signRSAIssues(2 * state.MaxRSARequestsPerBatch)}
 		s.honest[0].Node.Receive(s.getID(liar), peermsg.Messages.Marshal(forward))
 		for _, watcher := range s.honest[1:] {
 			watch := &peermsg.Watch{Slot: math.MaxUint64, Requests: signRSAIssues(peermsg.MaxWatchedPerPeer)}
