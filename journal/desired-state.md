@@ -1,7 +1,7 @@
 # One record of desired state, and one schedule for leases
 
 **Problem.** Eleven scripts showed endpoints that lapsed, stayed or never returned. The [reconciler](host-reconciler.md) read the log correctly, but
-forgot what its process wanted. An `Identity` had a second copy of its endpoint. A call with an unknown outcome erased the intent before it. Certificates,
+forgot what its process wanted. An `Identity` decided by a second copy of its endpoint. A call with an unknown outcome erased the intent before it. Certificates,
 Consul's registry and the Kubernetes controller each extended leases in their own way, and nobody extended that of a call.
 
 **Decision.** A record's desired state changes only by a method of the reconciler, or by a call that commits. The reconciler keeps the lease.

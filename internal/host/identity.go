@@ -14,11 +14,14 @@ import (
 // An Identity keeps one instance's certificate renewed, and its endpoint registered while the process runs.
 type Identity struct {
 	*renewal.Identity
-	host        *Host
-	name        schema.InstanceName
-	options     schema.EndpointOptions
-	isClosed    bool
-	endpointErr atomic.Pointer[error]
+	host    *Host
+	name    schema.InstanceName
+	options schema.EndpointOptions
+	// endpoint is that of the last SetAddress, once isManaged is set. Only RestoreEndpoint and GetEndpointStatus read it:
+	// the desired endpoint is the Reconciler's, which the program's calls change too.
+	endpoint            *reconcile.Endpoint
+	isManaged, isClosed bool
+	endpointErr         atomic.Pointer[error]
 }
 
 // NewIdentity starts an Identity without an endpoint. It sets config.Issue. Options has the ports and the labels of its endpoints.
@@ -53,24 +56,32 @@ func (i *Identity) makeEndpoint(address string, isUnhealthy bool) *reconcile.End
 // SetAddress registers address, or withdraws the endpoint if that is empty.
 func (i *Identity) SetAddress(address string, isUnhealthy bool) {
 	if !i.isClosed {
-		i.host.Endpoints.SetEndpoint(i.name, i.makeEndpoint(address, isUnhealthy))
+		i.endpoint, i.isManaged = i.makeEndpoint(address, isUnhealthy), true
+		i.host.Endpoints.SetEndpoint(i.name, i.endpoint)
 	}
 }
 
 // RestoreEndpoint repeats the latest registration or withdrawal.
 func (i *Identity) RestoreEndpoint() {
-	if !i.isClosed {
-		i.host.Endpoints.RepeatEndpoint(i.name)
+	if i.isManaged && !i.isClosed {
+		i.host.Endpoints.RepeatEndpoint(i.name, i.endpoint)
 	}
 }
 
-// GetEndpointStatus is not settled after Close, or while a renewal is due, since the lease may then have lapsed.
-func (i *Identity) GetEndpointStatus() reconcile.Status {
-	if i.isClosed {
-		return reconcile.Status{IsManaged: true}
+// An EndpointStatus is what a lookup should show of an Identity. It is comparable.
+type EndpointStatus struct {
+	reconcile.Status
+	// IsManaged is set once the Identity has had an address, or has withdrawn one. Endpoint may be nil.
+	IsManaged bool
+	Endpoint  *reconcile.Endpoint
+}
+
+// GetEndpointStatus is not settled while a renewal is due, since the lease may then have lapsed.
+func (i *Identity) GetEndpointStatus() EndpointStatus {
+	status := EndpointStatus{i.host.Endpoints.GetStatus(i.name), i.isManaged, i.endpoint}
+	if status.IsSettled = status.IsSettled && !i.IsRenewalDue(); status.IsUnhealthyRemoved {
+		status.Endpoint = nil
 	}
-	status := i.host.Endpoints.GetStatus(i.name)
-	status.IsSettled = status.IsSettled && !i.IsRenewalDue()
 	return status
 }
 

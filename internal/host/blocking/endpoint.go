@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/reconcile"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/schema"
@@ -82,21 +83,21 @@ func (i *Identity) listExpectedRecords(expected *reconcile.Endpoint) []expectedR
 		return []expectedRecord{{query: member}, {withdrawn, expected.Address, "the unhealthy instance's own name"}}
 	}
 	records := []expectedRecord{{query: member, address: expected.Address}}
-	parsed, _ := schema.ParseServiceAddress(expected.Address) // Each call that sets an endpoint validates it.
-	for _, port := range expected.Options.Ports {
+	parsed, _ := schema.ParseServiceAddress(expected.Address) // setEndpoint has validated it
+	for _, port := range i.config.Ports {
 		query := member
 		query.Port = port.Name
 		records = append(records, expectedRecord{query, netip.AddrPortFrom(parsed.Addr(), port.Number).String(), "the instance's port " + port.Name})
 	}
-	for _, alias := range expected.Options.Aliases {
+	for _, alias := range i.config.Aliases {
 		records = append(records, expectedRecord{names.Query{Service: schema.AliasPrefix + alias}, expected.Address, "the instance's alias " + alias})
 	}
 	return records
 }
 
 // getEndpointStatus is not settled after Close.
-func (i *Identity) getEndpointStatus() reconcile.Status {
-	status := reconcile.Status{IsManaged: true}
+func (i *Identity) getEndpointStatus() host.EndpointStatus {
+	status := host.EndpointStatus{IsManaged: true}
 	_ = i.client.RunOnLoop(func() { status = i.core.GetEndpointStatus() })
 	return status
 }

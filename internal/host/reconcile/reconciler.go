@@ -186,12 +186,10 @@ func (r *Reconciler) SetEndpoint(name schema.InstanceName, endpoint *Endpoint) {
 	r.declareIntent(rec, intentPublish, endpoint)
 }
 
-// RepeatEndpoint sends a request for the endpoint that the process has set or withdrawn, even if the log seems to hold it.
-func (r *Reconciler) RepeatEndpoint(name schema.InstanceName) {
-	if rec := r.records[name]; rec != nil && rec.isManaged {
-		rec.isForced = true
-		r.scheduleRecord(rec)
-	}
+// RepeatEndpoint is SetEndpoint with a request even if the log seems to hold endpoint.
+func (r *Reconciler) RepeatEndpoint(name schema.InstanceName, endpoint *Endpoint) {
+	r.ensureRecord(name).isForced = true
+	r.SetEndpoint(name, endpoint)
 }
 
 // SetUndecided says that name has endpoint, whose health is not known until SetEndpoint. What is committed stays
@@ -234,12 +232,11 @@ func (r *Reconciler) HasListing() bool { return r.hasListing }
 
 // A Status describes the registration of one instance. It is comparable.
 type Status struct {
-	// IsManaged says that the process has set or withdrawn the endpoint. Endpoint is then the one that the log should hold, or nil.
-	IsManaged bool
-	Endpoint  *Endpoint
-	// IsSettled says that the log holds Endpoint, and that every fresh lookup reflects that.
+	// IsSettled says that the log holds the desired endpoint, and that every fresh lookup reflects that.
 	IsSettled bool
-	changedAt time.Duration
+	// IsUnhealthyRemoved says that the desired endpoint is unhealthy, and that the log cannot hold it as such.
+	IsUnhealthyRemoved bool
+	changedAt          time.Duration
 }
 
 // GetStatus returns the zero Status unless the process holds name.
@@ -249,7 +246,7 @@ func (r *Reconciler) GetStatus(name schema.InstanceName) Status {
 		return Status{}
 	}
 	target, hasTarget := r.getTarget(rec)
-	status := Status{IsManaged: rec.isManaged, Endpoint: target, changedAt: max(rec.committedAt, r.enteredAt)}
+	status := Status{IsUnhealthyRemoved: hasTarget && target != rec.desired, changedAt: max(rec.committedAt, r.enteredAt)}
 	status.IsSettled = hasTarget && r.state == stateLive && !r.isRefreshing && !r.version3.isMarked && r.isConverged(rec) && r.Now()-status.changedAt > names.MaxStaleness
 	return status
 }
