@@ -15,6 +15,7 @@ No rule for forgetting prevents the first: until the correction, the state's inp
   of the instance and of the holder, whose expiry is postponed.
 - Each forgotten certificate goes to a ring of 1,024 pages of 64. A batch that sets the time back revokes those in the ring that its CRL's `thisUpdate` has not passed.
 - The ring records the latest `NotAfter` that it has overwritten. If a correction makes that unexpired, the state withdraws its CRL, and publishes none until the time passes that date or the admins replace the root.
+  `septet doctor` and the alert `SeptetRevocationListAgeing` report that. In a run of real processes with a ring of two entries, issuance and an agent's renewals continued, and `root replace` ended it.
 
 | Option, on paper | Why it lost |
 |---|---|

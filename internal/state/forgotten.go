@@ -133,10 +133,18 @@ func (t *transaction) resumeRevocationLists() bool {
 	return true
 }
 
+// FindWithholdingEnd returns the time until which a correction of the clocks leaves the state without a CRL, or 0.
+func (v *View) FindWithholdingEnd() schema.Timestamp {
+	if v.publication != nil || v.cluster.getRoots().isReplacing() {
+		return 0
+	}
+	return loadForgottenHead(v.records).WithheldUntil
+}
+
 // ExplainMissingPublication says why Publication is nil.
 func (v *View) ExplainMissingPublication() string {
-	until := loadForgottenHead(v.records).WithheldUntil
-	if until == 0 || v.cluster.getRoots().isReplacing() {
+	until := v.FindWithholdingEnd()
+	if until == 0 {
 		return "the log holds no revocation list yet"
 	}
 	return "the replicas' clocks were set back, which has made more certificates valid again than the state can revoke: there is no CRL until " +

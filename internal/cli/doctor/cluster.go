@@ -34,6 +34,7 @@ func (r *Report) checkObservation(observation *Observation) {
 	r.checkReachability(observation)
 	r.checkMembers(observation)
 	r.checkRSARoots(observation)
+	r.checkRevocationLists(observation)
 	if observation.countAnswers() > 0 {
 		r.checkClocks(observation)
 	}

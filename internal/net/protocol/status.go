@@ -92,6 +92,8 @@ type Status struct {
 	Parameters  schema.Parameters `json:"parameters"`
 	Admins      schema.Admins     `json:"admins"`
 	Evidence    []EvidenceStatus  `json:"evidence,omitempty"`
+	// RevocationListsWithheldUntil is 0, unless a correction of the clocks has left the cluster without a CRL until then.
+	RevocationListsWithheldUntil schema.Timestamp `json:"revocation_lists_withheld_until,omitempty"`
 	// GroupsWithAbsentHosts names groups without a max_absence that have a long-absent host.
 	GroupsWithAbsentHosts []string `json:"groups_with_absent_hosts,omitempty"`
 	// RootRotation is nil unless a rotation of the root is in progress.

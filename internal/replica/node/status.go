@@ -75,8 +75,16 @@ func (n *Node) Stats() Stats {
 	return Stats{
 		Counters: counters, Voters: n.peers.CountVoters(), Quorum: n.chain.Latest().Quorum(),
 		Latency: n.frontend.GetLatency(), Issuer: issuerStats, StateTimes: stateTimes, Names: n.names.Stats(), Hosts: n.livenessV3.AddStats(n.liveness.GetStats()), Log: n.ledger.Log.Stats(),
-		RevocationListExpiry: n.revocations.GetExpiry(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
+		RevocationListExpiry: n.getRevocationListExpiry(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
+}
+
+// getRevocationListExpiry ignores a withdrawn CRL, which wrong clocks have dated in the future.
+func (n *Node) getRevocationListExpiry() schema.Timestamp {
+	if n.committer.GetView().FindWithholdingEnd() != 0 {
+		return 0
+	}
+	return n.revocations.GetExpiry()
 }
 
 // Status describes the replica for operators.
@@ -91,7 +99,7 @@ func (n *Node) Status() protocol.Status {
 		GroupsWithAbsentHosts: view.ListGroupsWithAbsentHosts(), RootRotation: view.RootRotation(), DistributionPoint: view.DistributionPoint(),
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
-	status.RSARoots = n.reportRSARoots()
+	status.RSARoots, status.RevocationListsWithheldUntil = n.reportRSARoots(), view.FindWithholdingEnd()
 	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines() || n.livenessV3.IsAdoptingDeadlines()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
