@@ -9,5 +9,5 @@ func TestWithheldRevocationListFailsTheCheck(t *testing.T) {
 		requireFindings(t, check)
 		observation.getStatus(number).RevocationListsWithheldUntil = 1_800_000_000_000
 	}
-	requireFindings(t, check, "without a CRL until 2027-01-15T08:00:00Z")
+	requireFindings(t, check, "failure a correction of the clocks has left the cluster without a CRL until 2027-01-15T08:00:00Z")
 }
