@@ -3,6 +3,7 @@ package consul
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -37,7 +38,7 @@ func (c *holdCheckingCluster) ChangeInstance(_ context.Context, operation schema
 func TestInstanceIsHeldBeforeItsFirstRequest(t *testing.T) {
 	cluster := &holdCheckingCluster{t: t}
 	registry := testutil.Must(OpenRegistry(t.Context(), RegistryConfig{Cluster: cluster, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
-	request := httptest.NewRequest("PUT", "/", strings.NewReader(`{"Name": "web", "Address": "10.0.0.1", "Port": 80}`))
+	request := httptest.NewRequest(http.MethodPut, "/", strings.NewReader(`{"Name": "web", "Address": "10.0.0.1", "Port": 80}`))
 	if _, err := registry.handleRegisterService(nil, request); err != nil || cluster.requestCount != 1 {
 		t.Errorf("the registration has returned %v after %d requests, expected one", err, cluster.requestCount)
 	}

@@ -236,7 +236,7 @@ func (m *model) Resubmit(scope *sched.Scope, request *schema.Request, done func(
 		}
 	}, func() {
 		if m.withholdingDelay != 0 {
-			m.After(m.withholdingDelay, func() { m.applyRequest(request) })
+			m.After(m.withholdingDelay, func() { _, _ = m.applyRequest(request) }) // Nobody gets its result.
 		}
 		cancel()
 	})
