@@ -53,7 +53,9 @@ func checkNotAboveRSARoot(added *schema.ExtraRoot, bundle *verify.Bundle) error 
 		return invalidInput(err)
 	}
 	below := slices.DeleteFunc(slices.Clone(bundle.RSARoots), func(root verify.Root) bool { return !root.IsBelow(extra.Certificate) })
-	isNeeded := slices.ContainsFunc(below, func(root verify.Root) bool { return slices.ContainsFunc(root.Parents, extra.Equal) && !hasOwnAnchor(&root) })
+	isNeeded := slices.ContainsFunc(below, func(root verify.Root) bool {
+		return slices.ContainsFunc(root.Parents, extra.Equal) && !hasOwnAnchor(&root)
+	})
 	if len(below) == 0 || isNeeded {
 		return nil
 	}

@@ -70,7 +70,9 @@ func (c *invariantChecker) isStored(key trie.Key, record wire.Message) bool {
 	return found && bytes.Equal(value, wire.Marshal(record))
 }
 
-func (c *invariantChecker) countRecords(kind recordKind) int { return c.view.records.Count(kind.prefix()) }
+func (c *invariantChecker) countRecords(kind recordKind) int {
+	return c.view.records.Count(kind.prefix())
+}
 
 func (c *invariantChecker) decodeRecords() error {
 	var chunk provenChunk

@@ -56,6 +56,7 @@ func TestPythonVerifierChecksReceipts(t *testing.T) {
 	harness.RequirePrograms(t, "python3")
 	cluster, mirrorPath := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
 	before := cluster.IssueCertificate("billing", "before")
+	qualified := cluster.IssueCertificate(strings.Repeat("x", 63), "qualified") // Its terms start with a marker.
 	rotateKey(cluster, 1)
 	activateSecondRoot(t, cluster)
 	after := cluster.IssueCertificate("billing", "after", "--key-type", "rsa2048")
@@ -66,7 +67,7 @@ func TestPythonVerifierChecksReceipts(t *testing.T) {
 		return harness.Run(t, "python3", append([]string{"-B", "../../tools/verifier/verify_receipt.py", "--genesis-hash", cluster.Genesis.Hash().String(),
 			"--chain", filepath.Join(mirrorPath, "chain"), harness.WriteFile(t, filepath.Join(t.TempDir(), "receipt"), receipt)}, flags...)...)
 	}
-	for _, directory := range []string{before, after} {
+	for _, directory := range []string{before, qualified, after} {
 		verify(harness.ReadFile(t, filepath.Join(directory, "receipt.tlog-proof")), "--certificate", filepath.Join(directory, "cert.pem")).Expect(0, "verified: certificate")
 	}
 	receipt := harness.ReadFile(t, filepath.Join(after, "receipt.tlog-proof"))

@@ -477,6 +477,7 @@ def read_certificate_entry(entry: bytes) -> tuple[bytes, bytes | None]:
     tbs_hash = reader.read_fixed(8 + 8 + 32)[-32:]
     if reader.offset == len(reader.data):
         return tbs_hash, None
+    reader.read_marker(b"\xff")  # uses_qualifier
     if reader.read_integer(4) != 0:
         return tbs_hash, reader.read_fixed(32)
     reader.read_fixed(8)  # bundle_version
