@@ -45,10 +45,8 @@ func (s *Session) PrepareReply(reply protocol.Message, done func(error)) (cancel
 
 func (s *Store) lacksEpochOfReply(reply protocol.Message) bool {
 	switch reply := reply.(type) {
-	case *protocol.Committed:
-		return s.LacksEpochOf(&reply.Receipt.Head)
-	case *protocol.RegistrationsReply:
-		return s.LacksEpochOf(&reply.Head)
+	case protocol.HeadReply:
+		return s.LacksEpochOf(reply.GetHead())
 	case *protocol.Rejection:
 		chain := s.GetChain()
 		return chain == nil || chain.Epoch() < reply.Epoch
@@ -57,16 +55,12 @@ func (s *Store) lacksEpochOfReply(reply protocol.Message) bool {
 	}
 }
 
-// measureReply returns the length of the byte strings of a reply that can wait. Its other fields take a few KiB for each pending call.
+// measureReply omits the few KiB that each pending call can add.
 func measureReply(reply protocol.Message) int {
-	switch reply := reply.(type) {
-	case *protocol.Committed:
-		return len(reply.Receipt.Entry) + len(reply.Signed) + len(reply.Publication.Bundle) + len(reply.Publication.SecondList)
-	case *protocol.RegistrationsReply:
-		return len(reply.Page)
-	default:
-		return 0
+	if withHead, hasHead := reply.(protocol.HeadReply); hasHead {
+		return withHead.MeasureContent()
 	}
+	return 0
 }
 
 func (s *Session) releaseWaiter(waiter *epochWaiter) {

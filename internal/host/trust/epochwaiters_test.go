@@ -2,6 +2,7 @@ package trust
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 	"weak"
@@ -79,5 +80,19 @@ func TestRejectionsOfAnUnknownEpochShareTheirDownloads(t *testing.T) {
 	f.clock.RunFor(time.Minute)
 	if endedCount != rejectionCount || peer.callCount != 2 {
 		t.Errorf("%d waits have ended after %d downloads, expected %d after 2", endedCount, peer.callCount, rejectionCount)
+	}
+}
+
+func TestReplyUnderALaterEpochFetchesThatEpoch(t *testing.T) {
+	for _, reply := range []protocol.HeadReply{&protocol.Committed{}, &protocol.RegistrationsReply{}, &protocol.CheckpointReply{}, &protocol.GrantReply{}, &protocol.StateChunkReply{}} {
+		f, peer, session := newSlowSession(t)
+		peer.log.RotateKey(2)
+		*reply.GetHead() = *peer.log.Commit()
+		var errs []error
+		session.PrepareReply(reply, func(err error) { errs = append(errs, err, f.GetChain().VerifyHead(reply.GetHead())) })
+		f.clock.RunFor(time.Minute)
+		if !slices.Equal(errs, []error{nil, nil}) {
+			t.Errorf("the wait of a %T and the check of its head give %v, expected no error", reply, errs)
+		}
 	}
 }
