@@ -52,6 +52,8 @@ func TestSevenReplicasLoseASiteAndGrowToNine(t *testing.T) {
 	harness.Check(t, err)
 	defer example.Close()
 
+	// The manual has users append further tables.
+	harness.WriteFile(t, cluster.HostConfigPath(), harness.ReadFile(t, cluster.HostConfigPath())+"\n[agent]\n")
 	cluster.BeginOutage()
 	cluster.KillReplicas(1, 2, 3)
 	runbook.WaitForOutput("symptom", listHostVariables()...)
