@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/ipv6"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
+	"github.com/lomafreight/septet/internal/base/packetinfo"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 )
@@ -108,7 +109,7 @@ func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.Heartbeat
 		}
 		var answers []ipv4.Message
 		for _, message := range received[:max(count, 0)] {
-			payload, answer := message.Buffers[0][:message.N], ipv4.Message{Addr: message.Addr, OOB: slices.Clone(message.OOB[:message.NN])}
+			payload, answer := message.Buffers[0][:message.N], addressAnswer(&message)
 			if column := heartbeat.ParseDatagram(payload); column != nil {
 				select {
 				case queue <- queuedColumn{column, answer}:
@@ -121,6 +122,13 @@ func answerDatagrams(socket net.PacketConn, recordRows func([]protocol.Heartbeat
 		}
 		writeDatagrams(batches, answers)
 	}
+}
+
+// addressAnswer returns an answer without a payload, from the destination of request to its source.
+func addressAnswer(request *ipv4.Message) ipv4.Message {
+	control := slices.Clone(request.OOB[:request.NN])
+	packetinfo.ClearInterfaceIndex(control)
+	return ipv4.Message{Addr: request.Addr, OOB: control}
 }
 
 // A queuedColumn has the address of its answer.

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lomafreight/septet/internal/base/packetinfo"
 )
 
 const (
@@ -121,27 +123,9 @@ func (b *batchSocket) readBatch() ([]datagram, error) {
 	}
 	for i := range count {
 		b.datagrams[i].query = b.slots[i].query[:b.received[i].length]
-		clearInterfaceIndex(b.slots[i].control[:b.received[i].Controllen])
+		packetinfo.ClearInterfaceIndex(b.slots[i].control[:b.received[i].Controllen])
 	}
 	return b.datagrams[:count], nil
-}
-
-// clearInterfaceIndex turns the packet information of a query, if control has any, into that of its
-// response. With the index, the response would leave by the query's interface whatever the route back is.
-func clearInterfaceIndex(control []byte) {
-	if len(control) < unix.CmsgLen(unix.SizeofInet4Pktinfo) {
-		return
-	}
-	header, data := (*unix.Cmsghdr)(unsafe.Pointer(&control[0])), unsafe.Pointer(&control[unix.CmsgLen(0)])
-	switch header.Level {
-	case unix.IPPROTO_IP:
-		(*unix.Inet4Pktinfo)(data).Ifindex = 0
-	case unix.IPPROTO_IPV6:
-		// A link-local address has no meaning without its interface.
-		if info := (*unix.Inet6Pktinfo)(data); !netip.AddrFrom16(info.Addr).IsLinkLocalUnicast() {
-			info.Ifindex = 0
-		}
-	}
 }
 
 // writeBatch sends the responses of the last batch.

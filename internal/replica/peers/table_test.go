@@ -111,12 +111,16 @@ func TestTransportKeysOfARetiredSigningKeyExpire(t *testing.T) {
 
 func TestChainIsFetchedFromSilentPeers(t *testing.T) {
 	f := newFixture(t)
+	for _, other := range f.table.List() {
+		other.SetChannel(protocol.ChannelNormal)
+	}
+	f.table.Find(3).SetChannel(protocol.ChannelDown) // Its last announcement arrives later.
 	for _, other := range f.table.List()[1:] {
 		f.table.RecordAnnounce(other, &peermsg.Announce{Voting: true})
 	}
 	f.table.BroadcastAnnounce(new(peermsg.Announce))
 	f.table.BroadcastAnnounce(new(peermsg.Announce))
-	if expected := []string{f.table.Find(2).Address}; !slices.Equal(f.fetchedAddresses, expected) {
+	if expected := []string{f.table.Find(2).Address, f.table.Find(3).Address}; !slices.Equal(f.fetchedAddresses, expected) {
 		t.Errorf("chain was fetched from %v, expected %v", f.fetchedAddresses, expected)
 	}
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package packetinfo
+
+// ClearInterfaceIndex does nothing on this system.
+func ClearInterfaceIndex([]byte) {}
