@@ -27,6 +27,7 @@ func (r ExecutionReport) Message(domain Hash) []byte {
 }
 
 // A TreeProof shows that consensus has decided Tree: by its committed Head, or else by the Reports of more than f members.
+// A tree that an earlier recovery has kept needs neither.
 type TreeProof struct {
 	Tree Tree
 	Head *Head

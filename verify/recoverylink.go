@@ -244,6 +244,15 @@ func (c *Chain) VerifyExecutionReport(report *schema.ExecutionReport) error {
 	return nil
 }
 
+// ListKeptTrees returns the trees that recoveries have kept, except those that a later one has dropped.
+func (c *Chain) ListKeptTrees() (trees []schema.Tree) {
+	for _, recovery := range c.recoveries {
+		kept := recovery.Plan.Kept
+		trees = append(slices.DeleteFunc(trees, func(earlier schema.Tree) bool { return earlier.Size >= kept.Size }), kept)
+	}
+	return trees
+}
+
 // VerifyTreeProof checks that consensus has decided the tree of proof, and that no recovery has dropped it.
 func (c *Chain) VerifyTreeProof(proof *schema.TreeProof) error {
 	if proof.Head != nil {
@@ -251,6 +260,9 @@ func (c *Chain) VerifyTreeProof(proof *schema.TreeProof) error {
 			return invalid.Errorf("head of size %d does not prove the tree of size %d", proof.Head.Size, proof.Tree.Size)
 		}
 		return c.VerifyHead(proof.Head)
+	}
+	if len(proof.Reports) == 0 && slices.Contains(c.ListKeptTrees(), proof.Tree) {
+		return nil
 	}
 	if maxFaulty := c.Latest().MaxFaulty(); len(proof.Reports) <= maxFaulty {
 		return invalid.Errorf("tree of size %d has no head and %d execution reports, expected more than %d", proof.Tree.Size, len(proof.Reports), maxFaulty)

@@ -9,10 +9,13 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// listProofs returns a proof of each tree that heads or the participants' reports show to be decided, by descending size.
+// listProofs returns a proof of each tree that heads, earlier recoveries or the participants' reports show to be decided, by descending size.
 func (s *survey) listProofs(heads []*schema.Head) (proofs []*schema.TreeProof) {
 	for _, head := range heads {
 		proofs = append(proofs, schema.NewHeadProof(head))
+	}
+	for _, tree := range s.chain.ListKeptTrees() {
+		proofs = append(proofs, &schema.TreeProof{Tree: tree})
 	}
 	var reports []schema.ExecutionReport
 	for _, member := range s.listParticipants() {

@@ -109,9 +109,13 @@ func (p *Participant) Continue() {
 	size, goal := p.Executor.GetSize(), p.fetchGoal
 	if !p.isApplied(p.Executor.GetView()) {
 		plan := &p.GetChain().GetLastRecovery().Plan
-		if goal = plan.Kept; size >= goal.Size {
+		if size >= plan.Kept.Size {
 			p.padLog(plan)
 			return
+		}
+		// A smaller fetchGoal is a prefix of the kept tree, and may be all that the members still hold.
+		if goal.Size <= size || goal.Size > plan.Kept.Size {
+			goal = plan.Kept
 		}
 	}
 	// Catch-up reaches any tree below a committed head of the latest generation, unless the entries of that head are lost.

@@ -264,3 +264,26 @@ func TestBackupOfADroppedBranchIsNotKept(t *testing.T) {
 		t.Errorf("serial number %d is not revoked", droppedSerial)
 	}
 }
+
+// The restored replica truncates its log to what the first recovery has kept, and has no head of that size.
+func TestOneBackupOfADroppedBranchRestoresTheKeptEntries(t *testing.T) {
+	cluster, workload := bootForRecovery(t)
+	members, restoreShorterBackup := cluster.Replicas, createLogBackup(t, cluster.Replicas[0])
+	issueCertificate(t, workload)
+	require(t, cluster.RunFor(1500*time.Millisecond))
+	restoreLongerBackup := createLogBackup(t, members[0])
+	restoreShorterBackup(members...)
+	first := recoverCluster(t, cluster, acceptLoss())
+	requireRecovered(t, workload, 2)
+	restartAsLearners(t, cluster, members[:3])
+	recoverCluster(t, cluster, planner.Options{})
+	requireRecovered(t, workload, 2)
+
+	crashAll(members...)
+	restoreLongerBackup(members[0])
+	restartAsLearners(t, cluster, members[1:])
+	if plan := recoverCluster(t, cluster, acceptLoss()); plan.Kept != first.Kept {
+		t.Errorf("the last recovery keeps %d entries, expected the %d of the first", plan.Kept.Size, first.Kept.Size)
+	}
+	requireRecovered(t, workload, 2)
+}
