@@ -28,6 +28,7 @@ The same generator gives the [liar](peer-cost.md) its messages.
 | Key state | above 40,000 | 32,768 | evicts retired roots; 27,278 without them |
 | `HelloReply` with 64 recovery links | 4,543,447 | 4,194,304, dropped silently | at most 48 links |
 | A mirror's changes | 2^19 leaves of 642 bytes | 128 MiB, a panic | the error refuses the sync, and the mirror fills again |
+| The entries of one batch | about 13 MB | 3 MiB for a fetch, which returned none | a [longer reply](bugs/storage/long-batch-cannot-be-fetched.md) |
 | A call of `ReplicaConn.Call` | any | 128 KiB for some fields, a panic | returns the error |
 
 ## What it does not show

@@ -133,6 +133,15 @@ func TestLinksOfAnySizeFitInAHelloReply(t *testing.T) {
 	}
 }
 
+func TestEntriesOfAnyBatchFitInAFetch(t *testing.T) {
+	t.Parallel()
+	addedLength := envelopeLength + wiretest.Measure(&schema.CertificateEntry{}).Length - wiretest.Measure(&schema.Request{}).Length
+	derivedCount := state.MaxBatchEntries - state.MaxBatchRequests
+	if length := state.MaxBatchLength + state.MaxBatchRequests*addedLength + derivedCount*schema.MaxEntryLength; length > peermsg.MaxBatchBytes {
+		t.Errorf("the entries of a batch have up to %d bytes, expected at most %d", length, peermsg.MaxBatchBytes)
+	}
+}
+
 func TestNoMessageDecodesToListsLargerThanAPayload(t *testing.T) {
 	t.Parallel()
 	messages := []wire.Message{&protocol.Frame{}, &protocol.RunReply{}}

@@ -31,9 +31,11 @@ var Messages = wire.NewUnion(map[uint8]Message{
 // Limits of one message.
 const (
 	maxPayloadLength = transport.MaxPeerPayloadLength
-	// A reply holds at most MaxEntriesPerFetch entries and MaxFetchBytes, which fit any one batch.
+	// A reply holds at most MaxEntriesPerFetch entries and MaxFetchBytes. If its first batch is longer, it
+	// holds at most MaxBatchBytes, which fit the entries of any one batch and can be sent in fragments.
 	MaxEntriesPerFetch = 16384
 	MaxFetchBytes      = 3 << 20
+	MaxBatchBytes      = 15 << 20
 	MaxTilesPerFetch   = 64
 	// MaxWatchedPerPeer is each replica's quota of requests that the others time for it. Control
 	// operations have one of their own, so that no service request keeps a renewal from being timed.

@@ -118,7 +118,11 @@ func (s *syncServer) getRate() int64 {
 func (s *syncServer) serveEntries(to schema.MemberID, request *peermsg.FetchEntries) {
 	s.enqueueReply(to, func() peermsg.Message {
 		reply := &peermsg.Entries{FetchEntries: *request}
-		if entries, proof, err := s.Ledger.ReadBatches(request.Start, request.Goal, peermsg.MaxEntriesPerFetch, peermsg.MaxFetchBytes); err == nil {
+		entries, proof, err := s.Ledger.ReadBatches(request.Start, request.Goal, peermsg.MaxEntriesPerFetch, peermsg.MaxFetchBytes)
+		if err == nil && len(entries) == 0 { // The first batch is longer.
+			entries, proof, err = s.Ledger.ReadBatches(request.Start, request.Goal, state.MaxBatchEntries, peermsg.MaxBatchBytes)
+		}
+		if err == nil {
 			reply.Entries, reply.Proof = entries, proof
 		}
 		return reply
