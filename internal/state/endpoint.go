@@ -62,6 +62,11 @@ func (c *endpointCounts) isListedAsDualStack(rules *Rules) bool {
 	return c.getLayout(rules).isLarge && c.countMembers().ipv4 > 0 && c.countMembers().ipv6 > 0
 }
 
+// isUnavailable reports whether there are endpoints, and each is unhealthy or on a host that is down.
+func (c *endpointCounts) isUnavailable() bool {
+	return c[statusUp].getTotal() == 0 && c.getTotal() > 0
+}
+
 // appendLeaves appends the leaves of an instance whose host is in datacenter, under the service or alias name.
 func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string, layout serviceLayout) []nametrie.Leaf {
 	addLeaves := func(kind nametrie.SectionKind, label, address string, hasLocalCopy bool) {
@@ -118,6 +123,9 @@ func (t *transaction) publishEndpoint(previous, target *instance, datacenter str
 		oldLayout, newLayout := before.getLayout(rules), after.getLayout(rules)
 		t.replaceLeaves(name, datacenter, previous, oldLayout, target, newLayout)
 		t.changeLayout(name, target.Name, oldLayout, newLayout)
+		if rules.FlagsUnavailableNames && before.isUnavailable() != after.isUnavailable() {
+			t.updateUnavailabilityLeaf(name, after.isUnavailable())
+		}
 		if name == target.Name.Service {
 			t.updateDualStackList(name, before.isListedAsDualStack(rules), after.isListedAsDualStack(rules))
 		}
@@ -180,6 +188,14 @@ func (t *transaction) chargeLayoutChanges(record *host) {
 	}
 }
 
+func (t *transaction) updateUnavailabilityLeaf(name string, isUnavailable bool) {
+	if leaf := nametrie.MakeUnavailabilityLeaf(name); isUnavailable {
+		t.names.setLeaf(&leaf)
+	} else {
+		t.names.deleteLeaf(&leaf)
+	}
+}
+
 func (t *transaction) updateDualStackList(service string, wasListed, isListed bool) {
 	switch {
 	case wasListed == isListed, !nametrie.CanListAsDualStack(service):
@@ -192,7 +208,8 @@ func (t *transaction) updateDualStackList(service string, wasListed, isListed bo
 
 // upgradeNames adds the leaves of large services when the rules next replace previous.
 func (t *transaction) upgradeNames(previous, next *Rules) {
-	for _, name := range t.indexes.services.listLargeNames(t.records) { // the trie does not record the order
+	mayBeLarge := func(counts *endpointCounts) bool { return counts.getTotal() > nametrie.SampleSize }
+	for _, name := range t.indexes.services.listNames(t.records, mayBeLarge) { // the trie does not record the order
 		service := t.indexes.services.getService(name)
 		t.changeLayout(name, schema.InstanceName{}, service.counts.getLayout(previous), service.counts.getLayout(next))
 		t.updateDualStackList(name, service.counts.isListedAsDualStack(previous), service.counts.isListedAsDualStack(next))

@@ -133,3 +133,38 @@ func testSectionsMatchTheirModel(t *testing.T, h *harness) {
 	requireEqual(t, "number of layouts", len(seenLayouts), 4)
 	h.requireModelAgrees()
 }
+
+func TestNameWithoutALiveEndpointIsFlaggedFromVersion5(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t, useVersion4)
+	requireFlaggedNames := func(expected string) {
+		t.Helper()
+		var flagged []string
+		for _, name := range []string{"@wiki", "web-blue", "web-green"} {
+			leaf := nametrie.MakeUnavailabilityLeaf(name)
+			if _, isFlagged := h.getView().Names().Get(leaf.GetKey()); isFlagged {
+				flagged = append(flagged, name)
+			}
+		}
+		requireEqual(t, "flagged names", strings.Join(flagged, " "), expected)
+		h.checkInvariants()
+	}
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("web-*", "@wiki")}))
+	blue, green := h.startAgent("h1"), h.startAgent("h2")
+	h.accept(blue.signAliased("web-blue", "a", "wiki"))
+	blue.kill()
+	requireFlaggedNames("")
+	h.accept(h.signAsAdmins(&schema.SetParameters{Parameters: schema.DefaultParameters(testLifetime)}))
+	requireFlaggedNames("@wiki web-blue")
+	h.requireAddresses("web-blue", "10.0.0.1:1")
+	h.accept(green.signAliased("web-green", "a", "wiki"))
+	requireFlaggedNames("web-blue")
+	blue.reopen()
+	requireFlaggedNames("")
+	greenName := schema.InstanceName{Service: "web-green", Instance: "a"}
+	h.accept(green.signEndpoint(greenName, "10.0.0.1:1", &schema.EndpointOptions{IsUnhealthy: true}))
+	requireFlaggedNames("web-green")
+	h.accept(h.sign("h2", &schema.Release{Name: greenName}))
+	requireFlaggedNames("")
+	h.requireModelAgrees()
+}

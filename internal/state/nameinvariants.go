@@ -36,6 +36,9 @@ func (c *invariantChecker) deriveInstanceLeaves() (leaves []nametrie.Leaf) {
 		for _, name := range listChangedNames(new(instance), record) {
 			counts := c.indexes.services.getService(name).counts
 			leaves = record.appendLeaves(leaves, name, c.hosts[record.Host].Datacenter, counts.getLayout(rules))
+			if rules.FlagsUnavailableNames && counts.isUnavailable() {
+				leaves = append(leaves, nametrie.MakeUnavailabilityLeaf(name))
+			}
 			if name == record.Name.Service && counts.isListedAsDualStack(rules) && nametrie.CanListAsDualStack(name) {
 				leaves = append(leaves, nametrie.Leaf{Endpoint: *nametrie.MakeDualStackEndpoint(name)})
 			}

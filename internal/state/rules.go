@@ -146,6 +146,9 @@ type Rules struct {
 	ReleaseKeepsCommandEndpoint bool `since:"5"`
 
 	// State version 5: services and their hosts.
+
+	// A service or alias that has endpoints, of which none is up, has the leaf of nametrie.MakeUnavailabilityLeaf.
+	FlagsUnavailableNames bool `since:"5"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.
@@ -166,6 +169,11 @@ func (t *transaction) migrateState(previous, next *Rules) {
 	cluster := t.editCluster()
 	if next.SamplesLargeServices != previous.SamplesLargeServices || next.HasLocalPortsAndAliases != previous.HasLocalPortsAndAliases {
 		t.upgradeNames(previous, next)
+	}
+	if next.FlagsUnavailableNames && !previous.FlagsUnavailableNames {
+		for _, name := range t.indexes.services.listNames(t.records, (*endpointCounts).isUnavailable) { // the trie does not record the order
+			t.updateUnavailabilityLeaf(name, true)
+		}
 	}
 	if next.SequencesMemberRequests && !previous.SequencesMemberRequests { // earlier versions did not record activations
 		t.supersedeMemberRequests(cluster.Replicas)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -123,10 +122,10 @@ func (x *serviceIndex) listInstances(records recordStore, service string) (insta
 	return slices.DeleteFunc(instances, func(record *instance) bool { return !record.hasEndpointUnder(service) })
 }
 
-// listLargeNames returns the services and aliases with more than nametrie.SampleSize endpoints, in any order.
-func (x *serviceIndex) listLargeNames(records recordSource) (names []string) {
+// listNames returns the services and aliases for whose counts isSelected holds, in any order.
+func (x *serviceIndex) listNames(records recordSource, isSelected func(*endpointCounts) bool) (names []string) {
 	for digest, service := range x.byDigest {
-		if service.counts.getTotal() > nametrie.SampleSize {
+		if isSelected(&service.counts) {
 			record, _ := loadRecord[instance](records, x.keys.listKeys(service.keys)[0])
 			names = append(names, slices.DeleteFunc(listChangedNames(new(instance), record), func(name string) bool { return hashService(name) != digest })...)
 		}

@@ -32,6 +32,18 @@ func (d *EndpointDetails) SplitChunks() (addresses []string) {
 	return addresses
 }
 
+// MakeUnavailabilityLeaf returns the leaf that a service or alias has, from state version 5 on, while it has endpoints and
+// none of them is both healthy and on a live host. Any members are then on hosts that are down.
+func MakeUnavailabilityLeaf(name string) Leaf {
+	endpoint := schema.Endpoint{InstanceName: schema.InstanceName{Service: name}, Address: emptyDetailsChunk}
+	return Leaf{Endpoint: endpoint, Section: Section{Kind: Details}}
+}
+
+var emptyDetailsChunk = new(EndpointDetails).SplitChunks()[0]
+
+// IsUnavailable reports whether details, which JoinDetails has returned, include the leaf of MakeUnavailabilityLeaf.
+func IsUnavailable(details map[string]*EndpointDetails) bool { return details[""] != nil }
+
 // JoinDetails returns the details by instance, from all the verified leaves of one section Details.
 func JoinDetails(leaves []schema.Endpoint) (map[string]*EndpointDetails, error) {
 	leaves = slices.SortedFunc(slices.Values(leaves), func(a, b schema.Endpoint) int {

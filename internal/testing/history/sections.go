@@ -112,11 +112,26 @@ func (m *nameModel) listAliasLeaves() (leaves []trieLeaf) {
 	}
 	for alias, leases := range leasesByAlias {
 		members := selectMembers(leases)
+		leaves = append(leaves, listUnavailabilityLeaves(m.stateVersion, "@"+alias, leases)...)
 		for name, l := range members {
 			leaves = append(leaves, newSectionLeaf(sectionAlias, alias, name, l.address, l.holder.datacenter))
 			if m.stateVersion > 3 && len(members) > sampleSize {
 				leaves = append(leaves, newSectionLeaf(sectionLocalAlias, alias+"/"+l.holder.datacenter, name, l.address, l.holder.datacenter))
 			}
+		}
+	}
+	return leaves
+}
+
+// listUnavailabilityLeaves returns one leaf if the leases of the service or alias name have endpoints, and no live one.
+func listUnavailabilityLeaves[Instance comparable](stateVersion uint64, name string, leases map[Instance]*lease) (leaves []trieLeaf) {
+	for _, l := range leases {
+		switch {
+		case stateVersion < 5 || l.address == "" || l.holder == nil:
+		case !l.isUnhealthy && !l.isDown():
+			return nil
+		case leaves == nil:
+			leaves = []trieLeaf{newSectionLeaf(sectionDetails, "", instanceName{name, ""}, "\x00\x00\x00\x00", "")}
 		}
 	}
 	return leaves
@@ -143,6 +158,7 @@ func selectMembers[Instance comparable](leases map[Instance]*lease) map[Instance
 func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 	members, ipv6Count := m.listMembers(service), 0
 	isLarge := m.stateVersion > 1 && len(members) > sampleSize
+	leaves = listUnavailabilityLeaves(m.stateVersion, service, m.leases[service])
 	for instance, l := range m.leases[service] {
 		name := instanceName{service, instance}
 		for _, chunk := range l.listDetailChunks() {

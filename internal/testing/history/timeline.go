@@ -57,7 +57,7 @@ func (c *checker) extendTimelines(names *nameModel, size int64) {
 func (v serviceVersion) isAnsweredBy(o *observation) bool {
 	expected := map[string]string{}
 	for instance, e := range v.endpoints {
-		if e.isMember && (o.Kind == KindDNS || e.datacenter == o.Datacenter) {
+		if o.Kind == KindDNS && e.isMember || o.Kind == KindConsul && e.isLive && e.datacenter == o.Datacenter {
 			expected[instance] = e.address
 		}
 	}
