@@ -86,9 +86,9 @@ func (r *Resolver) listMisses(v *view, maxCount int) (misses []Query) {
 // chooseEvictions returns at most MaxChanges unwatched records: those that are idle, and then as
 // many as the limits require to hold added.
 func (r *Resolver) chooseEvictions(v *view, added []Query, isReduced bool) []*Record {
-	needed, now := map[Query]bool{}, r.config.Scheduler.Now()
+	needed, isAdded, now := map[Query]bool{}, map[Query]bool{}, r.config.Scheduler.Now()
 	for _, query := range added { // Its lookup needs both records under one head.
-		needed[query.getComplement()] = true
+		needed[query.getComplement()], isAdded[query] = true, true
 	}
 	for _, watch := range r.watches {
 		needed[watch.query.normalize()] = true
@@ -104,7 +104,8 @@ func (r *Resolver) chooseEvictions(v *view, added []Query, isReduced bool) []*Re
 	}
 	candidates, endpointCount, maxLeafCount, anyIdle := make([]candidate, 0, len(v.subscribed)), 0, 0, false
 	for _, record := range v.subscribed {
-		if !needed[record.query] {
+		// The withdrawn endpoints of a service are also the second record of each of its absent ports and tags.
+		if !needed[record.query] && (record.leafCount > 0 || !isAdded[record.query.getWithdrawnQuery()]) {
 			expiry, isExpendable := v.rankRecord(record)
 			if isReduced {
 				expiry = time.Duration(record.usedAt.Load()) + minIdleTime

@@ -40,6 +40,9 @@ func TestLookupOfTwoAbsentRecordsEndsWithAFullCacheAndABusyLog(t *testing.T) {
 		if answer, err := lookup.LookUpName(names.Query{Service: endpoint.Service, Instance: "absent"}); err != nil || len(answer.Endpoints) > 0 {
 			t.Fatalf("answer is %+v, %v, expected a proven absence", answer.Record, err)
 		}
+		if answer, _, err := lookup.LookUpWithdrawn(names.Query{Service: endpoint.Service, Tag: "absent"}); err != nil || len(answer.Endpoints) > 0 {
+			t.Fatalf("answer for a tag is %+v, %v, expected a proven absence", answer.Record, err)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (q Query) validateService() error {
 		return schema.ValidateLabel("member name", strings.TrimSuffix(q.Service, schema.ReplicaSuffix))
 	case !isAlias:
 		return schema.ValidateService(q.Service)
-	case q.Instance != "" || q.Port != "" || q.Tag != "" || q.Withdrawn || q.Details:
+	case q.Instance != "" || q.Port != "" || q.Tag != "" || q.Withdrawn:
 		return invalid.Errorf("a query of an alias cannot select an instance, a port, a tag or withdrawn endpoints")
 	default:
 		return schema.ValidateAlias(alias)
@@ -114,17 +114,41 @@ func (lookup LookupFunc) LookUpBoth(firstQuery, secondQuery Query) (first, secon
 
 // getComplement returns the query for the withdrawn endpoints if q selects members, and the reverse.
 func (q Query) getComplement() Query {
-	q.Withdrawn = !q.Withdrawn
+	if q.isAlias() {
+		q.Details = !q.Details
+	} else {
+		q.Withdrawn = !q.Withdrawn
+	}
 	return q
 }
 
+// getWithdrawnQuery returns the query that has a leaf if q, which selects members, has only withdrawn endpoints.
+func (q Query) getWithdrawnQuery() Query {
+	q.Port, q.Tag = "", ""
+	return q.getComplement()
+}
+
+func (q Query) canBeWithdrawn(stateVersion uint16) bool {
+	switch q.getSection().Kind {
+	case nametrie.Members:
+		return stateVersion >= 2 && !strings.HasSuffix(q.Service, schema.ReplicaSuffix)
+	case nametrie.Port, nametrie.Tag:
+		return stateVersion >= 2 && q.Instance == ""
+	case nametrie.Alias:
+		return stateVersion >= 5
+	default:
+		return false
+	}
+}
+
 // LookUpWithdrawn returns the members that query selects or, if there are none under the same head, its withdrawn endpoints.
+// For a port or a tag, those are any of its service. For an alias, the leaf of nametrie.MakeUnavailabilityLeaf replaces them.
 func (lookup LookupFunc) LookUpWithdrawn(query Query) (answer Answer, isWithdrawn bool, err error) {
 	answer, err = lookup(query)
-	if err != nil || len(answer.Endpoints) > 0 || answer.Head.Seal.StateVersion < 2 || !query.canBeWithdrawn() {
+	if err != nil || len(answer.Endpoints) > 0 || !query.canBeWithdrawn(answer.Head.Seal.StateVersion) {
 		return answer, false, err
 	}
-	answer, withdrawn, err := lookup.LookUpBoth(query, query.getComplement())
+	answer, withdrawn, err := lookup.LookUpBoth(query, query.getWithdrawnQuery())
 	if err != nil {
 		return Answer{}, false, err
 	}
@@ -132,10 +156,6 @@ func (lookup LookupFunc) LookUpWithdrawn(query Query) (answer Answer, isWithdraw
 		return answer, false, nil
 	}
 	return withdrawn, len(withdrawn.Endpoints) > 0, nil
-}
-
-func (q Query) canBeWithdrawn() bool {
-	return q.getSection().Kind == nametrie.Members && !strings.HasSuffix(q.Service, schema.ReplicaSuffix)
 }
 
 // LookUpName also finds an instance that is not a member of its service.

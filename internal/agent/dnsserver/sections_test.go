@@ -97,6 +97,30 @@ func TestWithdrawnInstanceKeepsItsOwnName(t *testing.T) {
 	}
 }
 
+func TestNoNameOfAWithdrawnEndpointIsDenied(t *testing.T) {
+	for _, isMirror := range []bool{false, true} {
+		f, endpoint := newFixture(), makeEndpoint("shop", "a", "10.0.0.1:80", "dc2")
+		aliasLeaf := nametrie.MakeUnavailabilityLeaf("@wiki")
+		f.Log.StateVersion = 5
+		requireCode := func(expected string, queried ...string) {
+			f.Commit()
+			f.replaceResolver(names.ResolverConfig{Mirror: isMirror})
+			for _, name := range append(queried, "_admin._tcp.shop.svc", "blue.tag.shop.svc", "wiki", "wiki.stale") {
+				f.requireAnswers(t, name, dns.TypeSRV, expected)
+			}
+			f.requireAnswers(t, "blog", dns.TypeSRV, "NXDOMAIN")
+		}
+		f.moveEndpoint(endpoint, nil, withdrawnSection)
+		f.moveEndpoint(aliasLeaf.Endpoint, nil, aliasLeaf.Section)
+		requireCode("NOERROR", "_shop._tcp.svc")
+		f.moveEndpoint(makeEndpoint("shop", "b", "10.0.0.2:80", "dc2"), nil, nametrie.Section{})
+		requireCode("NOERROR")
+		f.moveEndpoint(endpoint, []nametrie.Section{withdrawnSection})
+		f.moveEndpoint(aliasLeaf.Endpoint, []nametrie.Section{aliasLeaf.Section})
+		requireCode("NXDOMAIN")
+	}
+}
+
 func TestNamedPortsAndAliasesResolve(t *testing.T) {
 	for _, isMirror := range []bool{false, true} {
 		f := newFixture()

@@ -135,12 +135,12 @@ func (b *responseBuilder) answerName(lookup names.LookupFunc, kind nameKind, que
 	if err == nil && !exists && query.Instance == tagLabel { // That name also has the tags below it.
 		kind, query.Instance = kindPortParent, ""
 	}
-	if err == nil && !exists && kind != kindServiceRecords && query.Instance == "" && query.Tag == "" {
+	if err == nil && !exists && query.Instance == "" {
 		var answer names.Answer
 		var isWithdrawn bool
 		answer, isWithdrawn, err = lookup.LookUpWithdrawn(query)
 		exists = err == nil && len(answer.Endpoints) > 0
-		if exists && !isWithdrawn && kind == kindEndpoints { // It has gained a member since the first lookup.
+		if exists && !isWithdrawn && kind != kindPortParent { // It has gained a member since the first lookup.
 			endpoints, err = b.lookUpEndpoints(lookup, query)
 		}
 	}
