@@ -26,3 +26,19 @@ func TestPortsAndAliasesAreNormalizedOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestMetadataKeysKeepTheirCase(t *testing.T) {
+	for _, settings := range []string{
+		"Metadata = {Env = 'a', env = 'b', 'gitSHA' = 'C'}",
+		"metadata.Env = 'a'\nMETADATA.env = 'b'\nmetadata.gitSHA = 'C'",
+		"[Service.Metadata]\nEnv = 'a'\nenv = 'b'\ngitSHA = 'C'\n[[SERVICE]]\nName = 'c'\nInstance = 'd'",
+	} {
+		host, err := LoadHost(writeTestFile(t, t.TempDir(), hostPrefix+"[[service]]\nname = 'a'\ninstance = 'b'\naddress = '10.0.0.1:1'\n"+settings))
+		if err != nil {
+			t.Fatalf("%q gives %v", settings, err)
+		}
+		if actual, expected := fmt.Sprint(host.Services[0].Metadata), "map[Env:a env:b gitSHA:C]"; actual != expected {
+			t.Errorf("%q gives %s, expected %s", settings, actual, expected)
+		}
+	}
+}

@@ -128,33 +128,41 @@ func suggestTopLevel(key toml.Key, target any) string {
 
 // lowercaseKeys returns text with every key and table name in lower case, up to the first syntax error.
 // The decoder matches settings without case but detects repetitions with it, so a second spelling
-// would otherwise replace the value or the tables of the first.
+// would otherwise replace the value or the tables of the first. The keys within metadata are data, and keep their case.
 func lowercaseKeys(text string) string {
 	var result strings.Builder
 	offset := 0
+	// visitKeys reports whether what follows the keys of node is within metadata.
+	visitKeys := func(node *unstable.Node) (isMetadata bool) {
+		for keys := node.Key(); !isMetadata && keys.Next(); {
+			key := keys.Node()
+			lower := strings.ToLower(string(key.Data))
+			if lower != string(key.Data) {
+				result.WriteString(text[offset:key.Raw.Offset] + strconv.Quote(lower))
+				offset = int(key.Raw.Offset + key.Raw.Length)
+			}
+			isMetadata = lower == "metadata"
+		}
+		return isMetadata
+	}
 	var visitNode func(node *unstable.Node)
 	visitNode = func(node *unstable.Node) {
-		switch node.Kind {
-		case unstable.KeyValue, unstable.Table, unstable.ArrayTable:
-			for keys := node.Key(); keys.Next(); {
-				key := keys.Node()
-				if lower := strings.ToLower(string(key.Data)); lower != string(key.Data) {
-					result.WriteString(text[offset:key.Raw.Offset] + strconv.Quote(lower))
-					offset = int(key.Raw.Offset + key.Raw.Length)
-				}
-			}
-			if node.Kind == unstable.KeyValue {
-				visitNode(node.Value())
-			}
-		default:
+		if node.Kind != unstable.KeyValue {
 			for children := node.Children(); children.Next(); {
 				visitNode(children.Node())
 			}
+		} else if !visitKeys(node) {
+			visitNode(node.Value())
 		}
 	}
 	var parser unstable.Parser
+	isInMetadataTable := false
 	for parser.Reset([]byte(text)); parser.NextExpression(); {
-		visitNode(parser.Expression())
+		if expression := parser.Expression(); expression.Kind != unstable.KeyValue {
+			isInMetadataTable = visitKeys(expression)
+		} else if !isInMetadataTable {
+			visitNode(expression)
+		}
 	}
 	return result.String() + text[offset:]
 }
