@@ -131,18 +131,23 @@ func TestConsulAPI(t *testing.T) {
 	response := c.waitForInstances("shop", "a/1:passing b:critical")
 	c.requireCall("GET health/service/shop?passing&tag=blue", "", http.StatusOK, `"Node":"consul-host"`)
 	c.requireCall("GET health/service/shop?passing", "", http.StatusOK, `"Meta":{"version":"2"}`)
-	c.requireCall("GET catalog/services", "", http.StatusOK, `{"shop":["Blue","x=\u003cy\u003e"],"shop-ttl":[]}`)
+	c.requireCall("GET catalog/services", "", http.StatusOK, `{"Shop":["Blue","x=\u003cy\u003e"],"shop":[],"shop-ttl":[]}`)
+	c.requireCall("GET health/state/any", "", http.StatusOK, `"ServiceID":"a/1","ServiceName":"Shop"`)
 	c.requireCall("GET catalog/datacenters", "", http.StatusOK, `["dc1","dc2"]`)
 	c.requireCall("GET health/service/shop?wait=1s&index="+response.index, "", http.StatusOK, response.body)
 	waitForAddresses(t, "blue.tag.shop.svc", "127.0.0.2")
 	remote.runSeptet("name", "lookup", "shop", "--tag", "Green").Expect(0, "127.0.0.3:80")
 
 	waitForResponses := c.blockQueries("health/service/shop", response.index, 200)
+	waitForChecks := c.blockQueries("health/state/any", c.call("GET health/state/any", "").index, 1)
 	c.requireCall("PUT agent/check/warn/service:b?note=slow", "", http.StatusOK, "")
 	for _, changed := range waitForResponses() {
 		if summarizeInstances(changed.body) != "a/1:passing b:warning" || changed.index == response.index {
 			t.Fatalf("a blocked query gives %+v, expected the change", changed)
 		}
+	}
+	if body := waitForChecks()[0].body; !strings.Contains(body, `"Status":"warning"`) {
+		t.Errorf("the checks are %s, expected the warning", body)
 	}
 	c.waitForInstances("shop?passing=1", "a/1:passing")
 	c.requireCall("GET agent/checks", "", http.StatusOK, `"Output":"slow"`)

@@ -25,6 +25,8 @@ import (
 const (
 	reservedPrefix = "consul-"
 	idKey          = reservedPrefix + "id"
+	// nameKey has the name of the service as it was registered, if that differs from its name in the log.
+	nameKey = reservedPrefix + "name"
 	// warningKey marks a member that a query for passing instances omits.
 	warningKey = reservedPrefix + "warning"
 )
@@ -113,7 +115,7 @@ func markBadRequest(err error) error {
 
 // normalize completes and validates d, and returns its checks. An empty Address stays so.
 func (d *serviceDefinition) normalize() (checks []*checkDefinition, err error) {
-	d.ID, d.Name = cmp.Or(d.ID, d.Name), config.NormalizeName(d.Name)
+	d.ID = cmp.Or(d.ID, d.Name)
 	_, addressErr := netip.ParseAddr(d.Address)
 	switch {
 	case len(d.ID) > maxIDLength:
@@ -156,11 +158,17 @@ func (d *serviceDefinition) normalize() (checks []*checkDefinition, err error) {
 	}
 	d.Check, d.Checks, d.Weights = nil, nil, nil
 	labels := d.buildLabels(true)
-	return checks, cmp.Or(schema.ValidateService(d.Name), labels.Validate())
+	return checks, cmp.Or(schema.ValidateService(d.getService()), labels.Validate())
 }
+
+// getService returns the name of the service in the log.
+func (d *serviceDefinition) getService() string { return config.NormalizeName(d.Name) }
 
 func (d *serviceDefinition) buildLabels(isWarning bool) schema.Labels {
 	labels := schema.Labels{Tags: d.Tags, Metadata: map[string]string{idKey: d.ID}}
+	if d.Name != d.getService() {
+		labels.Metadata[nameKey] = d.Name
+	}
 	if maps.Copy(labels.Metadata, d.Meta); isWarning {
 		labels.Metadata[warningKey] = ""
 	}

@@ -73,7 +73,7 @@ func TestEmptyFieldsAndDefaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if actual := fmt.Sprint(service.ID, " ", service.Name, " ", checks[0].ID, " ", checks[1].ID, " ", checks[1].Status); actual != "Web web service:Web:1 service:Web:2 critical" {
+	if actual := fmt.Sprint(service.ID, " ", service.Name, " ", checks[0].ID, " ", checks[1].ID, " ", checks[1].Status); actual != "Web Web service:Web:1 service:Web:2 critical" {
 		t.Errorf("the IDs, the name and the status are %q", actual)
 	}
 }

@@ -3,6 +3,7 @@ package consul
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -148,7 +149,7 @@ func (s *serviceCache) update(sections [3][]schema.Endpoint, head *schema.Head) 
 		return nil
 	}
 	if s.head == nil || !slices.EqualFunc(sections[:], s.sections[:], slices.Equal) {
-		details, err := nametrie.JoinDetails(sections[2])
+		instances, err := listInstances(sections)
 		if err != nil {
 			return err
 		}
@@ -156,10 +157,8 @@ func (s *serviceCache) update(sections [3][]schema.Endpoint, head *schema.Head) 
 		for datacenter := range s.byDatacenter {
 			entries[datacenter] = nil
 		}
-		for position, status := range []checkStatus{passing, critical} {
-			for _, endpoint := range sections[position] {
-				entries[endpoint.Datacenter] = append(entries[endpoint.Datacenter], newCachedEntry(newHealthEntry(endpoint, status, details[endpoint.Instance])))
-			}
+		for _, entry := range instances {
+			entries[entry.Node.Datacenter] = append(entries[entry.Node.Datacenter], newCachedEntry(entry))
 		}
 		for datacenter, list := range entries {
 			slices.SortStableFunc(list, func(a, b cachedEntry) int {
@@ -174,6 +173,38 @@ func (s *serviceCache) update(sections [3][]schema.Endpoint, head *schema.Head) 
 	return nil
 }
 
+// listInstances takes the members, the withdrawn endpoints and the details of one service under one head.
+func listInstances(sections [3][]schema.Endpoint) (entries []healthEntry, err error) {
+	details, err := nametrie.JoinDetails(sections[2])
+	if err != nil {
+		return nil, err
+	}
+	memberStatus := passing
+	if nametrie.IsUnavailable(details) { // Only DNS keeps the endpoints of hosts that are down.
+		memberStatus = critical
+	}
+	for index, status := range []checkStatus{memberStatus, critical} {
+		for _, endpoint := range sections[index] {
+			entries = append(entries, newHealthEntry(endpoint, status, details[endpoint.Instance]))
+		}
+	}
+	return entries, nil
+}
+
+// getRegisteredName returns service in the case in which an instance with details was registered. Details may be nil.
+func getRegisteredName(service string, details *nametrie.EndpointDetails) string {
+	if details != nil && config.NormalizeName(details.Metadata[nameKey]) == service { // Any host can set that key.
+		return details.Metadata[nameKey]
+	}
+	return service
+}
+
+// deriveNodeID returns a UUID. Clients identify an instance by that of its node and the ID of its service.
+func deriveNodeID(node string) string {
+	digest := sha256.Sum256([]byte(node))
+	return fmt.Sprintf("%x-%x-%x-%x-%x", digest[:4], digest[4:6], digest[6:8], digest[8:10], digest[10:16])
+}
+
 // newHealthEntry names the node by its IP address if details is nil.
 func newHealthEntry(endpoint schema.Endpoint, status checkStatus, details *nametrie.EndpointDetails) healthEntry {
 	address, _ := netip.ParseAddrPort(endpoint.Address) // The log has only such addresses of a service.
@@ -183,10 +214,12 @@ func newHealthEntry(endpoint schema.Endpoint, status checkStatus, details *namet
 		status = warning
 	}
 	service := newServiceEntry(&serviceDefinition{
-		ID: cmp.Or(details.Metadata[idKey], endpoint.Instance), Name: endpoint.Service, Tags: details.Tags, Meta: details.Metadata, Address: ip, Port: int(address.Port()),
+		ID: cmp.Or(details.Metadata[idKey], endpoint.Instance), Name: getRegisteredName(endpoint.Service, details),
+		Tags: details.Tags, Meta: details.Metadata, Address: ip, Port: int(address.Port()),
 	}, endpoint.Datacenter)
 	check := checkEntry{Node: details.Host, CheckID: "septet:" + endpoint.Instance, Name: "Septet health", ServiceID: service.ID, ServiceName: service.Service, Status: status, ServiceTags: service.Tags}
-	node := nodeEntry{Node: details.Host, Address: ip, Datacenter: endpoint.Datacenter, TaggedAddresses: map[string]string{}, Meta: map[string]string{}}
+	check.Output = endpoint.Address // So a watch of the checks also reports a new address.
+	node := nodeEntry{ID: deriveNodeID(details.Host), Node: details.Host, Address: ip, Datacenter: endpoint.Datacenter, TaggedAddresses: map[string]string{}, Meta: map[string]string{}}
 	return healthEntry{node, service, [1]checkEntry{check}}
 }
 

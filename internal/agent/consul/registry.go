@@ -303,8 +303,8 @@ func (r *Registry) planChange(previous *registration, definition *serviceDefinit
 		})
 	}
 	if definition != nil {
-		if next.Definition, next.Address = *definition, address; next.Name.Service != definition.Name {
-			next.Name = schema.InstanceName{Service: definition.Name, Instance: generateInstanceID()}
+		if next.Definition, next.Address = *definition, address; next.Name.Service != definition.getService() {
+			next.Name = schema.InstanceName{Service: definition.getService(), Instance: generateInstanceID()}
 		}
 	}
 	for _, d := range added {

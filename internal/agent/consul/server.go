@@ -54,6 +54,7 @@ func NewHandler(token string, registry *Registry, catalog *Catalog) http.Handler
 	addRoute("GET /v1/catalog/services", catalog.listServices, readParameters...)
 	addRoute("GET /v1/catalog/service/{name}", catalog.listCatalogEntries, append(slices.Clip(readParameters), "tag")...)
 	addRoute("GET /v1/health/service/{name}", catalog.listHealthEntries, append(slices.Clip(readParameters), "tag", "passing")...)
+	addRoute("GET /v1/health/state/any", catalog.listChecks, readParameters...)
 	addRoute("GET /v1/agent/self", registry.describeAgent)
 	addRoute("GET /v1/agent/services", registry.listServices)
 	addRoute("GET /v1/agent/checks", registry.listChecks)

@@ -3,6 +3,7 @@ package consul
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -17,7 +18,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A serviceList derives the services of each datacenter, with their tags, from the changes of a mirror. The keys of the
+// A serviceList derives the services of each datacenter, with their tags and checks, from the changes of a mirror. The keys of the
 // name trie are hashes, so no smaller proof lists them.
 type serviceList struct {
 	// mirror is nil while none runs.
@@ -34,11 +35,21 @@ type serviceList struct {
 }
 
 type datacenterList struct {
-	// endpointCounts is by service, and includes the withdrawn ones.
-	endpointCounts map[string]int
-	// tags is by service, and is replaced at each change.
-	tags  map[string][]string
-	index int64
+	// services has those with an endpoint in the datacenter, which may be withdrawn.
+	services map[string]*listedService
+	// tags is by the name that instances were registered with, and is replaced at each change.
+	tags map[string][]string
+	// index is that of tags, and checksIndex that of the checks of all services.
+	index, checksIndex int64
+}
+
+type listedService struct {
+	// endpointCount includes the withdrawn ones.
+	endpointCount int
+	// tags is the part of the datacenter's that belongs to this service.
+	tags map[string][]string
+	// checks has one for each endpoint, and is nil from a change until a call needs it.
+	checks encodedArray
 }
 
 func (l *serviceList) stopMirror(minIdleTime time.Duration) {
@@ -98,80 +109,185 @@ func (c *Catalog) updateList(ctx context.Context, read func(*serviceList)) (isFi
 	return false, nil
 }
 
+// sectionKinds is in the order of the sections of a serviceCache.
+var sectionKinds = [3]nametrie.SectionKind{nametrie.Members, nametrie.Withdrawn, nametrie.Details}
+
+func listSection(leaves trie.Trie, service string, kind nametrie.SectionKind) (endpoints []schema.Endpoint) {
+	for _, value := range leaves.Scan(nametrie.ServicePrefix(nametrie.Section{Kind: kind}.GetSubtreeName(service))) {
+		leaf, _ := nametrie.ParseLeaf(string(value))
+		endpoints = append(endpoints, leaf.Endpoint)
+	}
+	return endpoints
+}
+
 // applyChanges takes time in proportion to the changed leaves, and to the details of their services.
 func (l *serviceList) applyChanges(next trie.Trie, head *schema.Head) error {
-	// changed has the datacenters in which a service may have appeared, ended, or changed its tags.
+	// changed has the datacenters in which an instance of a service may have appeared, ended or changed.
 	changed := map[string]map[string]bool{}
 	for difference, tries := range map[int][2]trie.Trie{1: {next, l.leaves}, -1: {l.leaves, next}} {
 		for _, value := range tries[0].ChangedSince(tries[1]) {
 			leaf, _ := nametrie.ParseLeaf(string(value))
-			kind := leaf.Section.Kind
-			if kind != nametrie.Members && kind != nametrie.Withdrawn && kind != nametrie.Details || schema.ValidateService(leaf.Service) != nil {
+			if !slices.Contains(sectionKinds[:], leaf.Section.Kind) || schema.ValidateService(leaf.Service) != nil {
 				continue
-			}
-			if l.datacenters[leaf.Datacenter] == nil {
-				l.datacenters[leaf.Datacenter] = &datacenterList{endpointCounts: map[string]int{}, tags: map[string][]string{}}
-			}
-			if kind != nametrie.Details {
-				l.datacenters[leaf.Datacenter].endpointCounts[leaf.Service] += difference
 			}
 			if changed[leaf.Service] == nil {
 				changed[leaf.Service] = map[string]bool{}
 			}
+			if leaf == nametrie.MakeUnavailabilityLeaf(leaf.Service) { // It decides the status of the members in every datacenter.
+				for name, datacenter := range l.datacenters {
+					if datacenter.services[leaf.Service] != nil {
+						changed[leaf.Service][name] = true
+					}
+				}
+				continue
+			}
 			changed[leaf.Service][leaf.Datacenter] = true
+			if listed := l.ensureService(leaf.Datacenter, leaf.Service); leaf.Section.Kind != nametrie.Details {
+				listed.endpointCount += difference
+			}
 		}
 	}
 	l.leaves, l.head, l.firstIndex = next, head, cmp.Or(l.firstIndex, head.Size)
 	for service, datacenters := range changed {
-		tags, err := listTags(next, service)
+		details, err := groupDetails(listSection(next, service, nametrie.Details))
 		if err != nil {
 			return err
 		}
 		for datacenter := range datacenters {
-			l.datacenters[datacenter].setService(service, append([]string{}, slices.Sorted(maps.Keys(tags[datacenter]))...), head.Size)
+			l.datacenters[datacenter].updateService(service, details[datacenter], head.Size)
 		}
 	}
 	return nil
 }
 
-// listTags returns the set of the tags of service in each datacenter.
-func listTags(leaves trie.Trie, service string) (map[string]map[string]bool, error) {
-	var chunks []schema.Endpoint
-	for _, value := range leaves.Scan(nametrie.ServicePrefix(nametrie.Section{Kind: nametrie.Details}.GetSubtreeName(service))) {
-		leaf, _ := nametrie.ParseLeaf(string(value))
-		chunks = append(chunks, leaf.Endpoint)
+func (l *serviceList) ensureService(datacenter, service string) *listedService {
+	if l.datacenters[datacenter] == nil {
+		l.datacenters[datacenter] = &datacenterList{services: map[string]*listedService{}, tags: map[string][]string{}}
 	}
+	services := l.datacenters[datacenter].services
+	if services[service] == nil {
+		services[service] = new(listedService)
+	}
+	return services[service]
+}
+
+// groupDetails returns the details in chunks by datacenter and instance.
+func groupDetails(chunks []schema.Endpoint) (map[string]map[string]*nametrie.EndpointDetails, error) {
 	details, err := nametrie.JoinDetails(chunks)
 	if err != nil {
 		return nil, err
 	}
-	tags := map[string]map[string]bool{}
+	grouped := map[string]map[string]*nametrie.EndpointDetails{}
 	for _, chunk := range chunks {
-		if tags[chunk.Datacenter] == nil {
-			tags[chunk.Datacenter] = map[string]bool{}
+		if grouped[chunk.Datacenter] == nil {
+			grouped[chunk.Datacenter] = map[string]*nametrie.EndpointDetails{}
 		}
-		for _, tag := range details[chunk.Instance].Tags {
-			tags[chunk.Datacenter][tag] = true
-		}
+		grouped[chunk.Datacenter][chunk.Instance] = details[chunk.Instance]
 	}
-	return tags, nil
+	return grouped, nil
 }
 
-func (d *datacenterList) setService(service string, tags []string, size int64) {
-	previous, wasListed := d.tags[service]
-	isListed := d.endpointCounts[service] > 0
-	if !isListed {
-		delete(d.endpointCounts, service)
+// collectTags returns the distinct tags of each name with which one of the endpointCount instances of service was registered.
+func collectTags(service string, details map[string]*nametrie.EndpointDetails, endpointCount int) map[string][]string {
+	tags := map[string][]string{}
+	if endpointCount > len(details) {
+		tags[service] = nil
 	}
-	if isListed == wasListed && (!isListed || slices.Equal(previous, tags)) {
+	for _, instance := range details {
+		name := getRegisteredName(service, instance)
+		tags[name] = append(tags[name], instance.Tags...)
+	}
+	for name, repeated := range tags {
+		slices.Sort(repeated)
+		tags[name] = append([]string{}, slices.Compact(repeated)...)
+	}
+	return tags
+}
+
+// updateService follows a change of service in the log of size. Details has those of its instances in d.
+func (d *datacenterList) updateService(service string, details map[string]*nametrie.EndpointDetails, size int64) {
+	listed := d.services[service]
+	listed.checks, d.checksIndex = nil, size
+	if listed.endpointCount == 0 {
+		delete(d.services, service)
+	}
+	tags := collectTags(service, details, listed.endpointCount)
+	if maps.EqualFunc(tags, listed.tags, slices.Equal) {
 		return
 	}
 	if d.index != size {
 		d.tags, d.index = maps.Clone(d.tags), size
 	}
-	if d.tags[service] = tags; !isListed {
-		delete(d.tags, service)
+	for name := range listed.tags {
+		delete(d.tags, name)
 	}
+	maps.Copy(d.tags, tags)
+	listed.tags = tags
+}
+
+// collectChecks returns the checks of each service in datacenter, in the order of the services. It encodes only what has changed.
+func (l *serviceList) collectChecks(datacenter string) (checks []encodedArray, err error) {
+	if l.datacenters[datacenter] == nil {
+		return nil, nil
+	}
+	services := l.datacenters[datacenter].services
+	for _, service := range slices.Sorted(maps.Keys(services)) {
+		listed := services[service]
+		if listed.checks == nil {
+			if listed.checks, err = encodeChecks(l.leaves, service, datacenter); err != nil {
+				return nil, err
+			}
+		}
+		checks = append(checks, listed.checks)
+	}
+	return checks, nil
+}
+
+func encodeChecks(leaves trie.Trie, service, datacenter string) (checks encodedArray, err error) {
+	var sections [3][]schema.Endpoint
+	for index, kind := range sectionKinds {
+		sections[index] = listSection(leaves, service, kind)
+	}
+	entries, err := listInstances(sections)
+	for _, entry := range entries {
+		if entry.Node.Datacenter != datacenter {
+			continue
+		}
+		encoded, err := json.Marshal(&entry.Checks[0])
+		if err != nil {
+			return nil, err
+		}
+		checks = append(checks, encoded)
+	}
+	return checks, err
+}
+
+// listChecks returns the check of every instance in the datacenter. A blocked query reads only the index at each sync.
+func (c *Catalog) listChecks(response http.ResponseWriter, request *http.Request) (any, error) {
+	datacenter := c.getDatacenter(request)
+	var checks []encodedArray
+	var collectedIndex int64
+	_, err := serveBlockingQuery(c, response, request, func(ctx context.Context) (struct{}, int64, error) {
+		var collectErr error
+		err := c.readList(ctx, func(l *serviceList) {
+			if index := l.getChecksIndex(datacenter); index != collectedIndex {
+				checks, collectErr = l.collectChecks(datacenter)
+				collectedIndex = index
+			}
+		})
+		return struct{}{}, collectedIndex, cmp.Or(err, collectErr)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return append(encodedArray{}, slices.Concat(checks...)...), nil
+}
+
+func (l *serviceList) getChecksIndex(datacenter string) int64 {
+	if list := l.datacenters[datacenter]; list != nil {
+		return list.checksIndex
+	}
+	return l.firstIndex
 }
 
 func (c *Catalog) listServices(response http.ResponseWriter, request *http.Request) (any, error) {
