@@ -247,7 +247,7 @@ func runModel(t *testing.T, seed uint64, supportsStreaming bool) {
 func TestEndpointsFollowTheModelThroughFailoversAndFaults(t *testing.T) {
 	//nolint:reassign // The default handlers compare the bubble's clock with the real one, and then sleep for years.
 	utilruntime.ErrorHandlers = nil
-	//nolint:reassign // A fake watch panics when its buffer is full, and a replay fills it at once.
+	// A fake watch panics when its buffer is full, and a replay fills it at once.
 	watch.DefaultChanSize = 1000
 	for seed := range uint64(20) {
 		for name, supportsStreaming := range map[string]bool{"paged": false, "streamed": true} {
