@@ -1,18 +1,23 @@
 package golden
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/lomafreight/septet/internal/cli/devcluster"
+	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// checkHistory requires that the running cluster has state version 4 and issues, and that its log has each of the named certificates.
-func checkHistory(t *testing.T, cluster *harness.Cluster, certificateNames ...string) {
+// recoveredStateVersion is that of each stored cluster after a recovery.
+const recoveredStateVersion = 4
+
+// checkHistory requires that the running cluster has stateVersion and issues, and that its log has each of the named certificates.
+func checkHistory(t *testing.T, cluster *harness.Cluster, stateVersion int, certificateNames ...string) {
 	waitUntilAllServe(cluster)
-	cluster.RunSeptet("parameters", "show", "--json").Expect(0, `"state_version":4`)
+	cluster.RunSeptet("parameters", "show", "--json").Expect(0, fmt.Sprint(`"state_version":`, stateVersion))
 	cluster.RunSeptet("cert", "verify", cluster.IssueCertificate("billing", "new")).Expect(0, "verified")
 	arguments := []string{"audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(4)}
 	for _, name := range certificateNames {
@@ -21,13 +26,15 @@ func checkHistory(t *testing.T, cluster *harness.Cluster, certificateNames ...st
 	cluster.RunSeptet(arguments...).Expect(0, "entries 0 to")
 }
 
-func TestStoredClustersResumeAndRiseToVersion4(t *testing.T) {
+func TestStoredClustersResumeAndRiseToTheLatestVersion(t *testing.T) {
 	t.Parallel()
 	runForEachCluster(t, func(t *testing.T, _ storedCluster, cluster *harness.Cluster) {
 		cluster.StartReplicas()
 		waitUntilAllServe(cluster)
-		harness.WaitUntil(t, "the version is raised", func() error { return cluster.RunSeptet("parameters", "set", "--state-version=4").Match(0) })
-		checkHistory(t, cluster, "kept", "revoked", "last")
+		harness.WaitUntil(t, "the version is raised", func() error {
+			return cluster.RunSeptet("parameters", "set", "--state-version", fmt.Sprint(schema.LatestStateVersion)).Match(0)
+		})
+		checkHistory(t, cluster, schema.LatestStateVersion, "kept", "revoked", "last")
 		cluster.RunSeptet("audit", "--once", "--dir", cluster.Path("audit"), "--log", cluster.LogURL(1)).Expect(0)
 		cluster.RunSeptet("log", "mirror", cluster.Path("mirror"), "--log", cluster.LogURL(1)).Expect(0)
 	})
@@ -59,7 +66,7 @@ func TestStoredClustersRecoverFromThreeLostDataDirectories(t *testing.T) {
 		}
 		cluster.StartReplicas()
 		recoverStoredCluster(t, stored, cluster, false)
-		checkHistory(t, cluster, "kept", "revoked", "last")
+		checkHistory(t, cluster, recoveredStateVersion, "kept", "revoked", "last")
 		cluster.RunSeptet("audit", "--once", "--dir", cluster.Path("audit"), "--log", cluster.LogURL(1)).Expect(0)
 	})
 }
@@ -69,7 +76,7 @@ func TestStoredMirrorsRestoreTheirClusters(t *testing.T) {
 	runForEachCluster(t, func(t *testing.T, stored storedCluster, cluster *harness.Cluster) {
 		restoreReplicas(t, cluster, cluster.Path("mirror"))
 		recoverStoredCluster(t, stored, cluster, false)
-		checkHistory(t, cluster, "kept", "revoked", "last")
+		checkHistory(t, cluster, recoveredStateVersion, "kept", "revoked", "last")
 		cluster.RunSeptet("log", "mirror", cluster.Path("mirror"), "--log", cluster.LogURL(1)).Expect(0)
 	})
 }
@@ -80,7 +87,7 @@ func TestStoredLaggingMirrorsRestoreTheirClustersWithALoss(t *testing.T) {
 	runForEachCluster(t, func(t *testing.T, stored storedCluster, cluster *harness.Cluster) {
 		restoreReplicas(t, cluster, cluster.Path("lagging-mirror"))
 		recoverStoredCluster(t, stored, cluster, true)
-		checkHistory(t, cluster, "kept", "revoked")
+		checkHistory(t, cluster, recoveredStateVersion, "kept", "revoked")
 		cluster.RunSeptet("cert", "verify", cluster.Path("last"), "--skip-revocation").Expect(1)
 		cluster.RunSeptet("audit", "--once", "--dir", cluster.Path("audit"), "--log", cluster.LogURL(devcluster.ReplicaCount)).Expect(6, "loss: an admin recovery dropped")
 	})
@@ -94,7 +101,7 @@ func TestBranchThatAnEarlierReleaseHasDroppedStaysDropped(t *testing.T) {
 	cluster.RunSeptet("recover", "--accept-loss", "--timeout", harness.Timeout.String()).Expect(3, "dropped")
 	restoreReplicas(t, cluster, cluster.Path("mirror"))
 	recoverStoredCluster(t, recoveredCluster, cluster, false)
-	checkHistory(t, cluster, "kept", "revoked", "last")
+	checkHistory(t, cluster, recoveredStateVersion, "kept", "revoked", "last")
 	cluster.RunSeptet("cert", "verify", cluster.Path("lost"), "--skip-revocation").Expect(1, "is not in the current log")
 	cluster.RunSeptet("audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(1), "--head", cluster.Path("lost", "receipt.tlog-proof")).
 		Expect(6, "loss: an admin recovery dropped")

@@ -45,8 +45,6 @@ type fleet struct {
 	mutex     sync.Mutex
 	hostCount int
 	live      map[string]*host
-	// mayRefuse is set during the restart of the replicas.
-	mayRefuse bool
 }
 
 func (f *fleet) update(change func()) {
@@ -155,7 +153,7 @@ func (f *fleet) probeHosts() error {
 			return err
 		}
 		ips, err := h.resolveService()
-		if err != nil && !f.mayRefuse && !h.isRestarting {
+		if err != nil && !h.isRestarting {
 			return err
 		}
 		if err == nil && slices.ContainsFunc(f.listLiveIPs(), func(ip string) bool { return !slices.Contains(ips, ip) }) {

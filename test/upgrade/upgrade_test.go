@@ -12,7 +12,7 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-const previousRelease = "846c52b0"
+const previousRelease = "717bba9d"
 
 // Every endpoint and certificate is renewed at least once after the raise. The lifetime is too long for the end of a lease to remove a dead host
 // before its down mark does.
@@ -38,18 +38,14 @@ func TestLoadedFleetUpgradesHostByHost(t *testing.T) {
 	t.Log("step 1: the replicas")
 	mirrorPath := t.TempDir()
 	f.runCommand("log", "mirror", mirrorPath, "--log", f.LogURL(1)).Expect(0)
-	f.update(func() { f.mayRefuse = true })
+	load := f.StartLoad()
+	f.Executable = currentProgram
 	for number := 1; number <= devcluster.ReplicaCount; number++ {
 		harness.Check(t, f.Replica(number).Stop())
+		f.StartReplicas(number)
+		f.WaitForStatus("all members serve", func(status harness.Status) bool { return status.Serving == devcluster.ReplicaCount })
+		load.WaitForProgress(20)
 	}
-	f.Executable = currentProgram
-	f.StartReplicas()
-	f.WaitForStatus("all members serve", func(status harness.Status) bool { return status.Serving == devcluster.ReplicaCount })
-	// An answer from before the restart is fresh for a few more seconds, and proves no sync.
-	time.Sleep(5 * time.Second)
-	f.waitForExactEndpoints()
-	f.update(func() { f.mayRefuse = false })
-	load := f.StartLoad()
 
 	t.Log("step 2: the relay")
 	harness.Check(t, relay.Stop())
