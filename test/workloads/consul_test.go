@@ -172,10 +172,14 @@ func TestConsulAPI(t *testing.T) {
 	if refused := waitForResponses()[0]; refused.status != http.StatusServiceUnavailable {
 		t.Errorf("without a quorum a blocked query gives %+v, expected 503", refused)
 	}
-	c.register(`{"Name": "shop-late", "Port": 83}`)
+	c.requireCall("PUT agent/service/register", `{"Name": "shop-undone", "Port": 83}`, http.StatusServiceUnavailable, "not committed")
+	c.requireCall("PUT agent/service/deregister/b", "", http.StatusOK, "")
 	c.requireCall("GET catalog/services", "", http.StatusServiceUnavailable, "no fresh")
 	cluster.StartReplicas(1, 2, 3)
+	c.waitForInstances("shop", "a/1:critical")
+	c.register(`{"Name": "shop-late", "Port": 83}`)
 	c.waitForInstances("shop-late", "shop-late:passing")
+	c.waitForInstances("shop-undone", "")
 }
 
 func serveHealth(t *testing.T) *httptest.Server {

@@ -50,7 +50,9 @@ func (r *Registry) listServices(http.ResponseWriter, *http.Request) (any, error)
 	defer r.mutex.Unlock()
 	entries := map[string]serviceEntry{}
 	for id, s := range r.services {
-		entries[id] = newServiceEntry(&s.Definition, r.Datacenter)
+		if s.current != nil {
+			entries[id] = newServiceEntry(&s.current.Definition, r.Datacenter)
+		}
 	}
 	return entries, nil
 }
@@ -59,9 +61,11 @@ func (r *Registry) listChecks(http.ResponseWriter, *http.Request) (any, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	entries := map[string]checkEntry{}
-	for id, c := range r.checks {
-		d, service := c.Definition, &r.services[c.Definition.ServiceID].Definition
-		entries[id] = checkEntry{r.NodeName, id, d.Name, d.Notes, c.output, service.ID, service.Name, d.getType(), c.Status, append([]string{}, service.Tags...)}
+	for _, s := range r.services {
+		for _, c := range s.current.listChecks() {
+			d, service := c.Definition, &s.current.Definition
+			entries[d.ID] = checkEntry{r.NodeName, d.ID, d.Name, d.Notes, c.output, service.ID, service.Name, d.getType(), c.Status, append([]string{}, service.Tags...)}
+		}
 	}
 	return entries, nil
 }
@@ -76,19 +80,11 @@ func (r *Registry) handleRegisterService(_ http.ResponseWriter, request *http.Re
 	if err != nil {
 		return nil, markBadRequest(err)
 	}
-	r.changeMutex.Lock()
-	defer r.changeMutex.Unlock()
-	return nil, r.changeService(request.Context(), definition.ID, &definition, checks, func(*check) bool { return !replacesChecks })
+	return nil, r.changeService(request.Context(), definition.ID, &change{definition: &definition, addedChecks: checks, replacesChecks: replacesChecks})
 }
 
 func (r *Registry) handleDeregisterService(_ http.ResponseWriter, request *http.Request) (any, error) {
-	r.changeMutex.Lock()
-	defer r.changeMutex.Unlock()
-	id := request.PathValue("id")
-	if r.services[id] == nil { // Only the holder of changeMutex writes the map.
-		return nil, refuseUnknownID("service", id)
-	}
-	return nil, r.deregisterService(id)
+	return nil, r.deregisterService(request.Context(), request.PathValue("id"))
 }
 
 func (r *Registry) handleRegisterCheck(_ http.ResponseWriter, request *http.Request) (any, error) {
@@ -99,22 +95,18 @@ func (r *Registry) handleRegisterCheck(_ http.ResponseWriter, request *http.Requ
 	if err := definition.normalize(); err != nil {
 		return nil, markBadRequest(err)
 	}
-	r.changeMutex.Lock()
-	defer r.changeMutex.Unlock()
-	if r.services[definition.ServiceID] == nil {
-		return nil, refuseUnknownID("service", definition.ServiceID)
-	}
-	return nil, r.changeService(request.Context(), definition.ServiceID, nil, []*checkDefinition{definition}, func(*check) bool { return true })
+	return nil, r.changeService(request.Context(), definition.ServiceID, &change{addedChecks: []*checkDefinition{definition}})
 }
 
 func (r *Registry) handleDeregisterCheck(_ http.ResponseWriter, request *http.Request) (any, error) {
-	r.changeMutex.Lock()
-	defer r.changeMutex.Unlock()
-	removed := r.checks[request.PathValue("id")]
+	id := request.PathValue("id")
+	r.mutex.Lock()
+	s, removed := r.findCheck(id)
+	r.mutex.Unlock()
 	if removed == nil {
-		return nil, refuseUnknownID("check", request.PathValue("id"))
+		return nil, refuseUnknownID("check", id)
 	}
-	return nil, r.changeService(request.Context(), removed.Definition.ServiceID, nil, nil, func(c *check) bool { return c != removed })
+	return nil, r.changeService(request.Context(), s.id, &change{removedCheckID: id})
 }
 
 func (r *Registry) handleUpdateCheck(_ http.ResponseWriter, request *http.Request) (any, error) {
@@ -128,5 +120,5 @@ func (r *Registry) handleUpdateCheck(_ http.ResponseWriter, request *http.Reques
 	if err := update.Status.validate(); err != nil {
 		return nil, markBadRequest(err)
 	}
-	return nil, r.updateTTLCheck(request.PathValue("id"), update.Status, update.Output)
+	return nil, r.updateTTLCheck(request.Context(), request.PathValue("id"), update.Status, update.Output)
 }

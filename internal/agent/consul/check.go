@@ -17,16 +17,49 @@ import (
 type check struct {
 	Definition *checkDefinition
 	Status     checkStatus
+	// ExpiresAt is the time at which a TTL check becomes critical.
+	ExpiresAt time.Time `json:",omitzero"`
 
 	output string
-	// isUnconfirmed says that Status is from before the agent's start.
+	// isUnconfirmed says that the Status of a probe is from before the agent's start.
 	isUnconfirmed bool
-	// updatedAt is the time of the last result or of the start, and criticalAt that of the last change to critical.
-	updatedAt, criticalAt time.Time
+	// criticalAt is the time of the last change to critical, or of the start.
+	criticalAt time.Time
 	// successCount and failureCount count consecutive results of a probe.
 	successCount, failureCount uint
-	// stop ends the probes.
+	// stop ends the probes. It is nil until the check starts.
 	stop context.CancelFunc
+}
+
+const expiredOutput = "TTL expired"
+
+func (c *check) restartTTL() {
+	if c.Definition.TTL != 0 {
+		c.ExpiresAt = time.Now().Add(time.Duration(c.Definition.TTL))
+	}
+}
+
+func (c *check) hasExpired() bool {
+	return c.Definition.TTL != 0 && c.Status != critical && !time.Now().Before(c.ExpiresAt)
+}
+
+// restoreResult follows the loading of c, and reports whether its file is outdated.
+func (c *check) restoreResult() (isOutdated bool) {
+	ttl, remaining := time.Duration(c.Definition.TTL), time.Until(c.ExpiresAt)
+	switch {
+	case c.Status == critical:
+	case ttl == 0:
+		c.isUnconfirmed = true
+	case c.ExpiresAt.IsZero() || remaining > ttl: // The last release stored no deadline, or the clock was set back.
+		c.restartTTL()
+		return true
+	case remaining <= 0:
+		c.Status, c.output = critical, expiredOutput
+		return true
+	default:
+		c.ExpiresAt = time.Now().Add(remaining) // It then follows the monotonic clock.
+	}
+	return false
 }
 
 // applyThresholds returns the status after a probe with result.

@@ -111,11 +111,8 @@ func FuzzAcceptedServiceCanBeStored(f *testing.F) {
 			return
 		}
 		r := &Registry{RegistryConfig: RegistryConfig{Directory: t.TempDir()}}
-		saved, err := r.planChange(nil, service, "192.0.2.1:80", checks, nil)
-		if err != nil {
-			return
-		}
-		if err := r.saveRegistration(saved); err != nil {
+		saved := (&change{definition: service, address: "192.0.2.1:80", addedChecks: checks}).buildRegistration(nil)
+		if err := r.saveRegistration(&serviceState{id: service.ID, next: saved}, saved); err != nil {
 			t.Fatal(err)
 		}
 		loaded, err := loadRegistration(filepath.Join(r.Directory, formatFileName(service.ID)))

@@ -3,13 +3,11 @@ package consul
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/netip"
-	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,20 +16,13 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/host/reconcile"
-	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
 
 const (
-	// commitTimeout is how long a registration waits for the cluster's verdict. Without one it is accepted, and sent later.
-	commitTimeout = 3 * time.Second
-	// maintenanceInterval is the precision of a TTL.
+	// maintenanceInterval is the precision of a TTL, and the time between two attempts to write a file.
 	maintenanceInterval = 250 * time.Millisecond
-	// confirmationTimeout is how long after the agent's start the stored status of a TTL check counts again, without an update.
-	confirmationTimeout = 2 * time.Second
-	// These are ten times what a host with the default grant can have in the log, and far above any use.
-	maxServices, maxChecksPerService = 10_000, 64
-	maxOutputLength                  = 4 << 10
+	maxOutputLength     = 4 << 10
 )
 
 var instanceIDPattern = regexp.MustCompile(`^c-[a-z2-7]{16}$`)
@@ -65,14 +56,52 @@ type RegistryConfig struct {
 type Registry struct {
 	RegistryConfig
 	lifetime context.Context
-	// changeMutex orders the changes of definitions, which wait for the cluster and the disk. Results of checks do not take it.
-	changeMutex sync.Mutex
 
+	// mutex is never held while the cluster or the disk is awaited, so that a failed check takes effect at once.
 	mutex sync.Mutex
-	// services and checks are by ID.
-	services map[string]*registration
-	checks   map[string]*check
+	// services is by ID. CheckOwners is by the ID of a check, and also covers those of a change that is running.
+	services, checkOwners map[string]*serviceState
 }
+
+// A serviceState exists while its ID is registered, is used by a call, or has an outdated file.
+type serviceState struct {
+	id string
+	// changeLock is held for a whole change, and fileLock from a write until current is what was written.
+	changeLock, fileLock contextLock
+
+	// The mutex of the Registry guards the other fields.
+	userCount int
+	// current is the last confirmed registration, and next that of the running change. Either may be nil.
+	current, next *registration
+	// interruptCommit is set while next awaits the cluster. It makes that request start again.
+	interruptCommit func()
+	// isUnsaved says that the file may differ from current. SaveErr is the result of the last write.
+	isUnsaved bool
+	saveErr   error
+}
+
+// A contextLock is a channel with capacity 1. Its waiters get it in the order of their arrival.
+type contextLock chan struct{}
+
+func (l contextLock) lock(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for an earlier call of the service: %w", ctx.Err())
+	}
+}
+
+func (l contextLock) tryLock() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l contextLock) unlock() { <-l }
 
 // A registration is one service with its checks. Its exported fields are stored.
 type registration struct {
@@ -82,9 +111,7 @@ type registration struct {
 	Address string
 	Checks  []*check
 
-	// isUnsaved is set when a check has changed its status.
-	isUnsaved bool
-	err       atomic.Pointer[error]
+	err atomic.Pointer[error]
 }
 
 // SetEndpointError implements reconcile.Owner.
@@ -98,100 +125,165 @@ func (s *registration) buildEndpoint() *reconcile.Endpoint {
 	return &reconcile.Endpoint{Address: s.Address, Options: options}
 }
 
+func (s *registration) isUnconfirmed() bool {
+	return slices.ContainsFunc(s.Checks, func(c *check) bool { return c.isUnconfirmed })
+}
+
+// listChecks allows s to be nil.
+func (s *registration) listChecks() []*check {
+	if s == nil {
+		return nil
+	}
+	return s.Checks
+}
+
+// findCheck returns nil unless s, which may be nil, has the check id.
+func (s *registration) findCheck(id string) *check {
+	for _, c := range s.listChecks() {
+		if c.Definition.ID == id {
+			return c
+		}
+	}
+	return nil
+}
+
 // OpenRegistry declares the stored registrations to the cluster, and runs their checks until ctx is done.
 func OpenRegistry(ctx context.Context, config RegistryConfig) (*Registry, error) {
-	r := &Registry{RegistryConfig: config, lifetime: ctx, services: map[string]*registration{}, checks: map[string]*check{}}
+	r := &Registry{RegistryConfig: config, lifetime: ctx, services: map[string]*serviceState{}, checkOwners: map[string]*serviceState{}}
 	stored, err := r.loadRegistrations()
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range stored {
-		for _, c := range s.Checks {
-			c.isUnconfirmed = c.Status != critical
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, loaded := range stored {
+		s := r.ensureService(loaded.Definition.ID)
+		for _, c := range loaded.Checks {
+			s.isUnsaved = c.restoreResult() || s.isUnsaved
 		}
-		r.installRegistration(s)
+		r.installRegistration(s, loaded)
 	}
 	return r, nil
 }
 
-// installRegistration replaces any with the same ID. The checks that both have keep running.
-func (r *Registry) installRegistration(s *registration) {
+// ensureService is called with the mutex.
+func (r *Registry) ensureService(id string) *serviceState {
+	if r.services[id] == nil {
+		r.services[id] = &serviceState{id: id, changeLock: make(contextLock, 1), fileLock: make(contextLock, 1)}
+	}
+	return r.services[id]
+}
+
+// retainService returns the state of id, which stays in the Registry until releaseService.
+func (r *Registry) retainService(id string) *serviceState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.removeRegistration(s.Definition.ID, s)
-	r.services[s.Definition.ID] = s
-	for _, c := range s.Checks {
-		if r.checks[c.Definition.ID] = c; c.stop == nil {
-			r.startCheck(c)
-		}
-	}
-	r.Cluster.HoldInstance(s.Name, s)
-	r.publishEndpoint(s)
+	s := r.ensureService(id)
+	s.userCount++
+	return s
 }
 
-// removeRegistration ends all of the service id that successor, which may be nil, does not have. The caller holds the mutex.
-func (r *Registry) removeRegistration(id string, successor *registration) {
-	previous := r.services[id]
-	if previous == nil {
+func (r *Registry) releaseService(s *serviceState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	s.userCount--
+	if s.userCount == 0 && s.current == nil && !s.isUnsaved {
+		delete(r.services, s.id)
+	}
+}
+
+// installRegistration makes kept, which may be nil, the only registration of s, and ends all of s.current and s.next that it lacks.
+// The caller holds the mutex.
+func (r *Registry) installRegistration(s *serviceState, kept *registration) {
+	for _, replaced := range []*registration{s.current, s.next} {
+		if replaced == nil || replaced == kept {
+			continue
+		}
+		for _, c := range replaced.Checks {
+			delete(r.checkOwners, c.Definition.ID)
+			if c.stop != nil && kept.findCheck(c.Definition.ID) != c {
+				c.stop()
+			}
+		}
+		if kept == nil || kept.Name != replaced.Name {
+			r.Cluster.RemoveInstance(replaced.Name)
+		}
+	}
+	s.current, s.next, s.interruptCommit = kept, nil, nil
+	if kept == nil {
 		return
 	}
-	delete(r.services, id)
-	for _, c := range previous.Checks {
-		if delete(r.checks, c.Definition.ID); successor == nil || !slices.Contains(successor.Checks, c) {
-			c.stop()
+	for _, c := range kept.Checks {
+		r.checkOwners[c.Definition.ID] = s
+		if c.stop == nil {
+			r.startCheck(s, c)
 		}
 	}
-	if successor == nil || successor.Name != previous.Name {
-		r.Cluster.RemoveInstance(previous.Name)
-	}
+	kept.err.Store(nil) // HoldInstance forgets the last error too.
+	r.Cluster.HoldInstance(kept.Name, kept)
+	r.declareEndpoint(kept)
 }
 
-func (r *Registry) startCheck(c *check) {
+func (r *Registry) startCheck(s *serviceState, c *check) {
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(r.lifetime)
-	if c.updatedAt, c.criticalAt = time.Now(), time.Now(); c.Definition.TTL != 0 {
+	c.criticalAt = time.Now()
+	if c.Definition.TTL != 0 {
 		return
 	}
 	go c.Definition.runProbes(ctx, func(result checkStatus, output string) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if ctx.Err() == nil {
-			r.recordResult(c, c.applyThresholds(result), output)
+			r.recordResult(s, c, c.applyThresholds(result), output)
 		}
 	})
 }
 
-// recordResult is called with the mutex.
-func (r *Registry) recordResult(c *check, status checkStatus, output string) {
-	s := r.services[c.Definition.ServiceID]
+// recordResult takes a check of s.current. The caller holds the mutex.
+func (r *Registry) recordResult(s *serviceState, c *check, status checkStatus, output string) {
 	isChanged, wasUnconfirmed := status != c.Status, c.isUnconfirmed
-	c.Status, c.output, c.updatedAt = status, strings.ToValidUTF8(output[:min(len(output), maxOutputLength)], ""), time.Now()
+	c.Status, c.output = status, strings.ToValidUTF8(output[:min(len(output), maxOutputLength)], "")
 	c.isUnconfirmed = wasUnconfirmed && c.failureCount > 0 && status != critical
 	if isChanged {
-		r.Logger.Info("check has a new status", "instance", s.Name.String(), "check", c.Definition.ID, "status", status, "output", c.output)
-		c.criticalAt, s.isUnsaved = c.updatedAt, true
+		r.Logger.Info("check has a new status", "instance", s.current.Name.String(), "check", c.Definition.ID, "status", status, "output", c.output)
+		c.criticalAt, s.isUnsaved = time.Now(), true
 	}
 	if isChanged || wasUnconfirmed != c.isUnconfirmed {
-		r.publishEndpoint(s)
+		r.publishResults(s)
 	}
 }
 
-// publishEndpoint leaves a healthy endpoint as it was before the agent's start until each check has confirmed that. The caller holds the mutex.
-func (r *Registry) publishEndpoint(s *registration) {
+// publishResults gives the cluster the status of the checks, with the definition of a running change. The caller holds the mutex.
+func (r *Registry) publishResults(s *serviceState) {
+	if s.current != nil && (s.next == nil || s.next.Name != s.current.Name) {
+		r.declareEndpoint(s.current)
+	}
+	switch {
+	case s.interruptCommit != nil:
+		s.interruptCommit()
+	case s.next != nil:
+		s.inheritResults()
+		r.declareEndpoint(s.next)
+	}
+}
+
+// declareEndpoint leaves a healthy endpoint as it was before the agent's start until each probe has confirmed that. The caller holds the mutex.
+func (r *Registry) declareEndpoint(s *registration) {
 	endpoint := s.buildEndpoint()
-	if !endpoint.Options.IsUnhealthy && slices.ContainsFunc(s.Checks, func(c *check) bool { return c.isUnconfirmed }) {
+	if !endpoint.Options.IsUnhealthy && s.isUnconfirmed() {
 		r.Cluster.AnnounceEndpoint(s.Name, endpoint.Address, endpoint.Options)
 	} else {
 		r.Cluster.SetEndpoint(s.Name, endpoint)
 	}
 }
 
-// Run expires TTLs and stores the results of checks, until the context of OpenRegistry is done.
+// Run expires TTLs, stores the results of checks and deregisters failed services, until the context of OpenRegistry is done.
 func (r *Registry) Run() {
 	var slowWork sync.WaitGroup
 	defer slowWork.Wait()
 	slowWork.Go(func() { r.repeatMaintenance(r.maintainFiles) })
-	r.repeatMaintenance(r.maintainEndpoints)
+	r.repeatMaintenance(r.expireChecks)
 }
 
 func (r *Registry) repeatMaintenance(maintain func()) {
@@ -205,163 +297,88 @@ func (r *Registry) repeatMaintenance(maintain func()) {
 	}
 }
 
-func (r *Registry) maintainEndpoints() {
+func (r *Registry) expireChecks() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.services {
-		for _, c := range s.Checks {
-			if ttl := time.Duration(c.Definition.TTL); ttl != 0 && c.Status != critical && time.Since(c.updatedAt) > ttl {
-				r.recordResult(c, critical, "TTL expired")
-			} else if ttl != 0 && c.isUnconfirmed && time.Since(c.updatedAt) > confirmationTimeout {
-				c.isUnconfirmed = false
-				r.publishEndpoint(s)
+		for _, c := range s.current.listChecks() {
+			if c.hasExpired() {
+				r.recordResult(s, c, critical, expiredOutput)
 			}
 		}
 	}
 }
 
+// isDueForDeregistration is called with the mutex.
+func (s *serviceState) isDueForDeregistration() bool {
+	return slices.ContainsFunc(s.current.listChecks(), func(c *check) bool {
+		timeout := time.Duration(c.Definition.DeregisterCriticalServiceAfter)
+		return timeout != 0 && c.Status == critical && time.Since(c.criticalAt) > max(timeout, time.Minute) // Consul has that minimum.
+	})
+}
+
+// maintainFiles ignores errors, which saveRegistration has recorded. The next call repeats the write.
 func (r *Registry) maintainFiles() {
-	r.changeMutex.Lock()
-	defer r.changeMutex.Unlock()
-	var unsaved, failed []*registration
+	var dueIDs []string
 	r.mutex.Lock()
-	for _, s := range r.services {
-		if slices.ContainsFunc(s.Checks, func(c *check) bool {
-			timeout := time.Duration(c.Definition.DeregisterCriticalServiceAfter)
-			return timeout != 0 && c.Status == critical && time.Since(c.criticalAt) > max(timeout, time.Minute) // Consul has that minimum.
-		}) {
-			failed = append(failed, s)
-		} else if s.isUnsaved {
-			unsaved, s.isUnsaved = append(unsaved, s), false
+	for id, s := range r.services {
+		if s.isUnsaved || s.isDueForDeregistration() {
+			dueIDs = append(dueIDs, id)
 		}
 	}
 	r.mutex.Unlock()
-	var errs []error
-	for _, s := range failed {
-		errs = append(errs, r.deregisterService(s.Definition.ID))
-	}
-	for _, s := range unsaved {
-		errs = append(errs, r.saveRegistration(s))
-	}
-	if err := errors.Join(errs...); err != nil {
-		r.Logger.Warn("cannot update the stored registrations", "error", err)
+	for _, id := range dueIDs {
+		s := r.retainService(id)
+		if s.changeLock.tryLock() { // A running change may reset the checks.
+			r.mutex.Lock()
+			isDue := s.isDueForDeregistration()
+			r.mutex.Unlock()
+			if isDue {
+				_ = r.storeChange(s)
+			}
+			s.changeLock.unlock()
+		}
+		_ = r.saveResults(r.lifetime, s)
+		r.releaseService(s)
 	}
 }
 
-// changeService replaces the definition of a service, unless that is nil, and adds the checks. It keeps each other check for which
-// isKept holds. If the cluster refuses the result, nothing changes. The caller holds changeMutex.
-func (r *Registry) changeService(ctx context.Context, id string, definition *serviceDefinition, added []*checkDefinition, isKept func(*check) bool) error {
-	var address string
-	if definition != nil {
-		var err error
-		if address, err = r.completeAddress(ctx, definition); err != nil {
-			return err
-		}
-	}
-	r.mutex.Lock()
-	previous := r.services[id]
-	next, err := r.planChange(previous, definition, address, added, isKept)
-	var endpoint *reconcile.Endpoint
-	if err == nil {
-		endpoint = next.buildEndpoint()
-	}
-	r.mutex.Unlock()
+// updateTTLCheck applies status at once. If it cannot store that, it returns an error, and Run repeats the write.
+func (r *Registry) updateTTLCheck(ctx context.Context, id string, status checkStatus, output string) error {
+	s, err := r.recordUpdate(id, status, output)
 	if err != nil {
 		return err
 	}
-	if previous == nil || next.Name != previous.Name || next.Address != previous.Address {
-		ctx, cancel := context.WithTimeout(r.lifetime, commitTimeout)
-		defer cancel()
-		r.Cluster.HoldInstance(next.Name, next) // The request then belongs to the agent, whose removal and mark apply to it.
-		_, err = r.Cluster.ChangeInstance(ctx, &schema.Register{Name: next.Name, Address: endpoint.Address, Options: &endpoint.Options})
-		if submit.FindRejection(err) == nil {
-			err = nil
-		}
-	}
-	if err == nil {
-		err = r.saveRegistration(next)
-	}
-	if err == nil {
-		r.installRegistration(next)
-		return nil
-	}
-	if previous == nil || next.Name != previous.Name {
-		r.Cluster.RemoveInstance(next.Name)
-	} else {
-		r.installRegistration(previous)
-	}
-	return err
+	defer r.releaseService(s)
+	return r.saveResults(ctx, s)
 }
 
-// planChange is called with the mutex. Previous may be nil.
-func (r *Registry) planChange(previous *registration, definition *serviceDefinition, address string, added []*checkDefinition, isKept func(*check) bool) (*registration, error) {
-	next := new(registration)
-	if previous != nil {
-		next.Definition, next.Name, next.Address = previous.Definition, previous.Name, previous.Address
-		next.Checks = slices.DeleteFunc(slices.Clone(previous.Checks), func(c *check) bool {
-			return !isKept(c) || slices.ContainsFunc(added, func(d *checkDefinition) bool { return d.ID == c.Definition.ID })
-		})
-	}
-	if definition != nil {
-		if next.Definition, next.Address = *definition, address; next.Name.Service != definition.getService() {
-			next.Name = schema.InstanceName{Service: definition.getService(), Instance: generateInstanceID()}
-		}
-	}
-	for _, d := range added {
-		switch c := r.checks[d.ID]; {
-		case c == nil:
-			next.Checks = append(next.Checks, &check{Definition: d, Status: d.Status})
-		case c.Definition.ServiceID != d.ServiceID:
-			return nil, newStatusError(http.StatusConflict, "check %q belongs to service %q", d.ID, c.Definition.ServiceID)
-		case reflect.DeepEqual(c.Definition, d):
-			next.Checks = append(next.Checks, c)
-		default:
-			next.Checks = append(next.Checks, &check{Definition: d, Status: c.Status, output: c.output, isUnconfirmed: c.isUnconfirmed})
-		}
-	}
-	if previous == nil && len(r.services) >= maxServices || len(next.Checks) > maxChecksPerService {
-		return nil, newStatusError(http.StatusBadRequest, "a host has at most %d services, and a service at most %d checks", maxServices, maxChecksPerService)
-	}
-	return next, nil
-}
-
-func (r *Registry) completeAddress(ctx context.Context, definition *serviceDefinition) (string, error) {
-	ip, err := netip.ParseAddr(definition.Address)
-	if err != nil { // It is empty.
-		if ip, err = r.FindAddress(ctx); err != nil {
-			return "", fmt.Errorf("the service has no Address, and the host's is not known: %w", err)
-		}
-	}
-	address := netip.AddrPortFrom(ip.Unmap(), uint16(definition.Port)).String()
-	if _, err = schema.ParseServiceAddress(address); err == nil && ip.IsUnspecified() {
-		err = fmt.Errorf("field Address is %s, expected one that others can reach", ip)
-	}
-	return address, markBadRequest(err)
-}
-
-// deregisterService is called with changeMutex.
-func (r *Registry) deregisterService(id string) error {
-	if err := r.deleteRegistration(id); err != nil {
-		return err
-	}
+// recordUpdate retains the service that it returns.
+func (r *Registry) recordUpdate(id string, status checkStatus, output string) (*serviceState, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.removeRegistration(id, nil)
-	return nil
-}
-
-func (r *Registry) updateTTLCheck(id string, status checkStatus, output string) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	c := r.checks[id]
+	s, c := r.findCheck(id)
 	switch {
 	case c == nil:
-		return refuseUnknownID("check", id)
+		return nil, refuseUnknownID("check", id)
 	case c.Definition.TTL == 0:
-		return newStatusError(http.StatusBadRequest, "check %q has no TTL", id)
+		return nil, newStatusError(http.StatusBadRequest, "check %q has no TTL", id)
+	case status != critical:
+		c.restartTTL()
+		s.isUnsaved = true
 	}
-	r.recordResult(c, status, output)
-	return nil
+	r.recordResult(s, c, status, output)
+	s.userCount++
+	return s, nil
+}
+
+// findCheck returns no check unless a confirmed registration has id. The caller holds the mutex.
+func (r *Registry) findCheck(id string) (*serviceState, *check) {
+	s := r.checkOwners[id]
+	if s == nil {
+		return nil, nil
+	}
+	return s, s.current.findCheck(id)
 }
 
 // refuseUnknownID has the text by which clients recognize it.
@@ -369,13 +386,20 @@ func refuseUnknownID(kind, id string) error {
 	return newStatusError(http.StatusNotFound, "Unknown %s ID %q", kind, id)
 }
 
-// ListProblems returns why the cluster does not hold a registration, for each one that it does not.
+// ListProblems returns why the cluster or the disk does not hold a registration, for each one that it does not.
 func (r *Registry) ListProblems() (problems []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(r.services)) {
-		if err := r.services[id].err.Load(); err != nil && *err != nil {
-			problems = append(problems, fmt.Sprintf("%s (%q): %v", r.services[id].Name, id, *err))
+		s := r.services[id]
+		if s.current == nil {
+			continue
+		}
+		if err := s.current.err.Load(); err != nil && *err != nil {
+			problems = append(problems, fmt.Sprintf("%s (%q): %v", s.current.Name, id, *err))
+		}
+		if s.saveErr != nil {
+			problems = append(problems, fmt.Sprintf("%s (%q): %v", s.current.Name, id, s.saveErr))
 		}
 	}
 	return problems

@@ -1,8 +1,8 @@
 // Package consul serves the part of Consul's HTTP API that Nomad, Prometheus and Traefik use. See journal/consul-api.md.
 //
 // Invariants: every call needs the token. A read comes from verified names that are at most 5 s old, or fails. A field,
-// parameter or call that is not supported is refused by name. A registration is stored before it is confirmed, and
-// never requests a certificate.
+// parameter or call that is not supported is refused by name. A change is stored before it is confirmed, and the
+// registration of a service is also committed. None requests a certificate. A failed check waits for neither disk nor cluster.
 package consul
 
 import (
@@ -65,7 +65,7 @@ func NewHandler(token string, registry *Registry, catalog *Catalog) http.Handler
 	addRoute("PUT /v1/agent/check/update/{id...}", registry.handleUpdateCheck)
 	for verb, status := range map[string]checkStatus{"pass": passing, "warn": warning, "fail": critical} {
 		addRoute("PUT /v1/agent/check/"+verb+"/{id...}", func(_ http.ResponseWriter, request *http.Request) (any, error) {
-			return nil, registry.updateTTLCheck(request.PathValue("id"), status, request.URL.Query().Get("note"))
+			return nil, registry.updateTTLCheck(request.Context(), request.PathValue("id"), status, request.URL.Query().Get("note"))
 		}, "note")
 	}
 	routes.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {

@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 func TestNoPartOfACallIsIgnored(t *testing.T) {
-	handler := NewHandler("secret", new(Registry), new(Catalog))
+	handler := NewHandler("secret", testutil.Must(OpenRegistry(t.Context(), RegistryConfig{Directory: t.TempDir()})), new(Catalog))
 	for _, test := range []struct{ call, body, expected string }{
 		{"PUT service/deregister/a//b", "", `404 Unknown service ID "a//b"`},
 		{"PUT service/deregister/a/../b/", "", `404 Unknown service ID "a/../b/"`},

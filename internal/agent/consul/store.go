@@ -1,6 +1,7 @@
 package consul
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -21,27 +22,58 @@ func formatFileName(id string) string {
 	return fmt.Sprintf("%x%s", sha256.Sum256([]byte(id)), fileSuffix)
 }
 
-// saveRegistration writes a file that only the agent can read, since a check may have a secret header.
-func (r *Registry) saveRegistration(s *registration) error {
+// saveResults returns nil once the file of s has every result from before the call.
+func (r *Registry) saveResults(ctx context.Context, s *serviceState) error {
+	if err := s.fileLock.lock(ctx); err != nil {
+		return err
+	}
+	defer s.fileLock.unlock()
 	r.mutex.Lock()
-	encoded, err := json.Marshal(s)
+	isUnsaved, current := s.isUnsaved, s.current
 	r.mutex.Unlock()
-	if err != nil {
-		return err
+	if !isUnsaved {
+		return nil
 	}
-	directory, err := disk.MakeDirectory(r.Directory)
-	if err != nil {
-		return err
-	}
-	return disk.WriteFile(directory, formatFileName(s.Definition.ID), encoded, 0o600)
+	return r.saveRegistration(s, current)
 }
 
-func (r *Registry) deleteRegistration(id string) error {
-	directory, err := disk.MakeDirectory(r.Directory)
-	if err != nil {
-		return err
+// saveRegistration makes saved, which is s.current or s.next, the file of s. Nil deletes that. The caller holds fileLock.
+func (r *Registry) saveRegistration(s *serviceState, saved *registration) (err error) {
+	var encoded []byte
+	r.mutex.Lock()
+	s.inheritResults()
+	s.isUnsaved = false
+	if saved != nil {
+		encoded, err = json.Marshal(saved)
 	}
-	return errors.Join(disk.RemoveIfExists(directory, formatFileName(id)), directory.Sync())
+	r.mutex.Unlock()
+	if err == nil {
+		err = r.replaceFile(formatFileName(s.id), encoded)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err != nil {
+		err = fmt.Errorf("the change is not stored: %w", err)
+		s.isUnsaved = true // A failed write may still have replaced the file.
+		if s.saveErr == nil {
+			r.Logger.Warn("cannot store a registration", "id", s.id, "error", err)
+		}
+	}
+	s.saveErr = err
+	return err
+}
+
+// replaceFile deletes the file if content is nil. Only the agent can read it, since a check may have a secret header.
+func (r *Registry) replaceFile(name string, content []byte) error {
+	directory, err := disk.MakeDirectory(r.Directory)
+	switch {
+	case err != nil:
+		return err
+	case content == nil:
+		return errors.Join(disk.RemoveIfExists(directory, name), directory.Sync())
+	default:
+		return disk.WriteFile(directory, name, content, 0o600)
+	}
 }
 
 // loadRegistrations skips a damaged file, and leaves it as it is: its caller registers the service again.

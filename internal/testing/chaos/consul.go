@@ -80,17 +80,18 @@ func (w *workloadRecorder) recordConsulRegistration(ctx context.Context, random 
 	w.recordConsulService(ctx, drawAddress(random), func() { _ = sleep(ctx, maxRequestDelay+maxFaultTime/2) }) // The end of ctx ends the calls.
 }
 
-// recordConsulService keeps address registered while hold runs. Both calls succeed without a quorum, so each has maxRequestDelay to take effect.
+// recordConsulService keeps address registered while hold runs. A deregistration succeeds without a quorum, so it has maxRequestDelay to take effect.
 func (w *workloadRecorder) recordConsulService(ctx context.Context, address string, hold func()) {
 	i, parsed := instance{service: consulService, address: address}, netip.MustParseAddrPort(address)
 	id := "task-" + parsed.Addr().String()
 	registration := map[string]any{"ID": id, "Name": i.service, "Address": parsed.Addr(), "Port": parsed.Port(), "Tags": []string{"http"}, "Meta": map[string]string{"task": id}}
+	callStart := history.Now()
 	if _, err := w.callConsul(ctx, http.MethodPut, "agent/service/register", registration); err == nil {
-		start := history.Now().Add(maxRequestDelay)
+		start := history.Now() // It has committed.
 		hold()
 		w.recordPresence(history.KindPresent, i, start)
 	} else if ctx.Err() == nil {
-		w.writer.Append(&history.Event{Kind: history.KindConsul, Start: history.Now(), End: history.Now(), Error: err.Error()})
+		w.writer.Append(&history.Event{Kind: history.KindConsul, Start: callStart, End: history.Now(), Error: err.Error()})
 	}
 	// The agent may be restarting.
 	if waitUntil(ctx, func(ctx context.Context) error {
