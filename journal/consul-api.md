@@ -28,7 +28,7 @@ to 75, 79 and 91 ms, and the median from 48-55 to 33-40 ms (`tools/agentbench/ru
 
 ## Registrations
 
-Consul answers once its local file is written, and a refusal of its servers shows only in its log. Here the call first waits for the cluster, so that a name outside the grant is an error of the caller; without a quorum it does as Consul does.
+Consul answers once its local file is written, and a refusal of its servers shows only in its log. Here the call first waits for the cluster, so that a name outside the grant is an error of the caller.
 An ID is unique only on its node and can have 150 characters, so the instance is random and the ID travels as metadata, under the prefix that Consul reserves. So does `warning`, which is in DNS and not `passing`.
 
 Clients send every field that they know, mostly empty. Refusing unknown fields would refuse them all, and ignoring them would drop a script check or a sidecar silently. Empty ones are removed, and the rest is decoded strictly.
@@ -36,4 +36,19 @@ That still ignored known fields without an effect, such as `Method` on a TTL che
 Consul accepts `Timeout` with a TTL and ignores it. Here it is refused, except under Nomad's prefix for check IDs: Nomad sends it for a script, and applies it itself.
 Go's `ServeMux` redirected the ID `a//b` to `a/b`, which is another service, so the ID is escaped before the routing.
 
-No certificate means no renewal to extend the lease, so the registry repeats each endpoint three times per lifetime. It takes that from the CRL, which it has verified and which is logged again at each change of the parameter.
+No certificate means no renewal to extend the lease, so [the reconciler](desired-state.md) extends it.
+
+## Changes
+
+The first registry answered 200 without a quorum, stored results later, and had one lock. Six bugs came from that. A change now is planned, committed, stored and installed, and any
+failure installs the previous registration again. That declaration supersedes a request with an unknown outcome.
+
+| Option that lost | Why |
+|---|---|
+| Store, then commit | The undoing of a refusal would need a second write, which can fail. |
+| One lock for all of a service | A hung disk or a waiting registration would keep a failed instance in DNS. So a result takes only the mutex, and a write its own lock. |
+| Hold back results while a registration awaits the cluster | The request could commit an outdated `passing` up to 15 s later. A result interrupts the request instead, and the next has the new status. |
+| End the commit when the caller disconnects | A caller whose timeout is shorter than the cluster's delay would never succeed. |
+| Store since when a check is critical | A service cannot report while its agent is down, and would be deregistered at the start. Consul does not store it either. |
+
+Deregistrations and changes of checks only wait for the disk. The reconciler completes them after an outage, and refusing them would keep a failed instance.

@@ -50,6 +50,17 @@ rule of the members: from 49 on. That doubles the port and alias leaves of a lar
 | Watch all endpoints of the port or alias | The largest service of 1,000,000 instances has 50,000: 1 MB for the first sync, and all its churn for each host. |
 | The local members, and then the port leaf of each | 32 further selectors, which change with every move of the window. It does not work for an alias. |
 
+## Names without a live endpoint
+
+Consul's API must tell the members that are kept of dead hosts from live ones, and DNS an alias with only withdrawn endpoints from an unknown one. A name's members are all
+live or all down, so one bit answers both. From state version 5 it is one leaf in the section of details, which changes with the first or last live endpoint.
+
+| Option that lost | Why |
+|---|---|
+| A section for that leaf | A fourth selector for each service of Consul's API, so an agent would follow 1,000 services instead of 1,300. |
+| Kept members also in the withdrawn section | A program that joins the two lookups would get them twice. |
+| A section of the endpoints that are down, which resolvers choose | It would also end the rewriting of a service at its last mark, but changes every lookup. The leaf depends only on counts, so it does not hinder that. |
+
 ## What went wrong
 
 - Two places took the size of the name trie for the number of endpoints. One was the setup of a snapshot test, which then built too small a state.

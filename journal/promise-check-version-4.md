@@ -79,7 +79,7 @@ No answer was staler than 4.896 s with its TTL.
 4. On a host that is ahead by 40% of a lifetime, the Workload API and `septet run` refuse valid certificates. The [trust model](../docs/trust-model.md#hosts) says why, and the recorder omits those calls there.
 5. [A short certificate of a fast leader is not yet valid](bugs/authorization/short-lifetime-not-yet-valid.md). That stays open, and the runs now use five times the skew.
 6. Consul's API showed the only instance of a service as passing after its host was marked down. The name trie keeps such endpoints on purpose, and does not say
-   that they are down. The manual had promised `critical`; it and the checker now have the exception.
+   that they are down. The manual had promised `critical`; it and the checker then got the exception, until [state version 5 fixed it](bugs/connectors/listed-consul-passes-dead-host.md).
 
 **Wrong guess:** that the delays of 1 came from the overloaded test machine, and that the checker should excuse them. For ten minutes it did. The machine was only the trigger.
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -240,6 +241,30 @@ func TestNomadJobIsReachedThroughTraefikAndScrapedByPrometheus(t *testing.T) {
 	waitForAddresses(t, "shop.svc")
 	if log := harness.ReadFile(t, c.getPath("nomad.log")); strings.Contains(log, "by Septet") || strings.Contains(log, "Septet does not") {
 		t.Errorf("the agent has refused a call of Nomad:\n%s", log)
+	}
+}
+
+func TestTraefikWatchFollowsInstancesWithOneServiceID(t *testing.T) {
+	harness.RequirePrograms(t, "traefik", "curl")
+	cluster, _ := startCluster(t, time.Hour)
+	var hosts []*consulHost
+	for index, name := range []string{"first", "second"} {
+		c := startConsulHost(joinHost(t, cluster, name, "dc1"), fmt.Sprint("127.0.0.1:", 8502+index))
+		backend := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, name) }))
+		t.Cleanup(backend.Close)
+		c.register(fmt.Sprintf(`{"Name": "shop", "Address": "127.0.0.1", "Port": %d, "Tags": ["traefik.http.routers.shop.rule=PathPrefix(%s)"],
+			"Check": {"TTL": "1h", "Status": "passing"}}`, backend.Listener.Addr().(*net.TCPAddr).Port, "`/`"))
+		hosts = append(hosts, c)
+	}
+	reader := hosts[0]
+	reader.startScript("traefik", fmt.Sprintf(`CONSUL_HTTP_ADDR=%s CONSUL_HTTP_TOKEN=%s exec traefik --global.checknewversion=false \
+		--entrypoints.web.address=127.0.0.1:8002 --providers.consulcatalog.watch=true`, reader.address, reader.token))
+	const listBackends = `echo "[$(for number in 1 2 3 4; do curl -s 127.0.0.1:8002; done | sort -u | xargs)]"`
+	reader.waitForScript(listBackends, 0, "[first second]")
+	for index, remaining := range []string{"[second]", "[first]"} {
+		hosts[index].requireCall("PUT agent/check/fail/service:shop", "", http.StatusOK, "")
+		hosts[1-index].requireCall("PUT agent/check/pass/service:shop", "", http.StatusOK, "")
+		reader.waitForScript(listBackends, 0, remaining)
 	}
 }
 

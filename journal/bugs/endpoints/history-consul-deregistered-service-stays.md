@@ -6,7 +6,8 @@
 
 **Cause.** The first `Register` preceded `HoldInstance`, so it named no incarnation. The agent's removal leaves such an endpoint alone.
 
-**Fix.** The registry holds the instance first.
+**Fix.** The registry holds the instance first. A registration [now fails without a quorum](../connectors/listed-consul-accepts-without-quorum.md), so the script
+needs a copy that accepts 503 and 404 for the tasks of an outage. That holds, and still shows the bug at 717bba9d.
 
 **Cost.** None. A registration takes one entry instead of two.
 
