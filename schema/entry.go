@@ -149,6 +149,16 @@ func (e *CertificateEntry) Wire(c *Codec) {
 	wire.Extension(c, &e.Terms, func(c *Codec, terms *CertificateTerms) { terms.Wire(c) })
 }
 
+// LogsCertificate reports whether the entry of operation is a CertificateEntry, for which the cluster then signs.
+func LogsCertificate(operation Operation) bool {
+	switch operation.(type) {
+	case *Issue, *RenewTransport, *IssueJWT:
+		return true
+	default:
+		return false
+	}
+}
+
 // A ChangeEntry logs any other accepted request. Its operation gives its type.
 type ChangeEntry struct {
 	Request Request

@@ -15,8 +15,12 @@ func (h *harness) checkConsumers(before *View) {
 	h.Helper()
 	view := h.getView()
 	for _, entry := range h.last.Entries {
-		_, err := schema.ParseEntry(entry)
+		parsed, err := schema.ParseEntry(entry)
 		h.requireNoError(err)
+		if request := schema.RequestOf(parsed); request != nil {
+			_, isCertificate := parsed.(*schema.CertificateEntry)
+			requireEqual(h, "result of LogsCertificate", schema.LogsCertificate(request.Operation), isCertificate)
+		}
 	}
 	if sharing := view.Sharing(); sharing != before.Sharing() && sharing != nil {
 		for _, group := range []*frost.Group{&sharing.Groups[0], &sharing.Groups[1]} {

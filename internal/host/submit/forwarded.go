@@ -16,10 +16,8 @@ func VerifyForwarded(store *trust.Store, sentEpoch uint64, encoded []byte, reply
 	if err != nil {
 		return err
 	}
-	_, isIssue := request.Operation.(*schema.Issue)
-	_, isJWT := request.Operation.(*schema.IssueJWT)
-	needsCertificate := isIssue || isJWT
-	if needsCertificate && len(reply.Signed) == 0 { // The shares of a retired root are erased.
+	needsCertificate := schema.LogsCertificate(request.Operation) && request.Operation.Priority() != schema.PriorityControl // Members use no relay.
+	if needsCertificate && len(reply.Signed) == 0 {                                                                         // The shares of a retired root are erased.
 		entry, _ := schema.ParseEntry(reply.Receipt.Entry)
 		logged, isCertificate := entry.(*schema.CertificateEntry)
 		needsCertificate = !isCertificate || store.GetBundle() == nil || !store.GetBundle().HasRetired(&logged.Terms)

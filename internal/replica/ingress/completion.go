@@ -48,14 +48,7 @@ type result struct {
 	rsaSignature []byte
 }
 
-func (s *submission) isCertificate() bool {
-	switch s.Verified.Operation.(type) {
-	case *schema.Issue, *schema.RenewTransport, *schema.IssueJWT:
-		return true
-	default:
-		return false
-	}
-}
+func (s *submission) isCertificate() bool { return schema.LogsCertificate(s.Verified.Operation) }
 
 // needsOrigin reports whether the receipt is for stock tlog-proof verifiers too.
 func (s *submission) needsOrigin() bool { return s.isCertificate() && !s.IsControl() }
