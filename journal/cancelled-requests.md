@@ -49,5 +49,5 @@ A reported rejection takes one commit, or one more round of refusals, and adds a
 A cancellation has the priority of an issuance, so 100,000 hosts that are all refused without end add 10,000 entries a second at most.
 Each registration keeps a record of 24 bytes for an hour. A request costs two more lookups if a key was registered or a request cancelled since its author's head.
 
-A call that waits for a quota until its deadline has no time left to cancel, so its outcome is unknown. Before state version 5, and for a client that has
+A call stops waiting for a quota if its next attempt would leave less than a second to cancel. Before state version 5, and for a client that has
 not yet seen a head of that version, a rejected request stays valid.

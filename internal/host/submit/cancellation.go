@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/schema"
@@ -12,8 +13,12 @@ import (
 // A faulty replica or relay can keep a refused request, and commit it once the state accepts it. So a rejection is reported only
 // after the log has ended the request. See journal/cancelled-requests.md.
 
-// firstCancellingVersion is the first state version with schema.CancelRequest.
-const firstCancellingVersion = 5
+const (
+	// firstCancellingVersion is the first state version with schema.CancelRequest.
+	firstCancellingVersion = 5
+	// cancellationMargin is the time before its deadline at which a call stops waiting for a quota, in order to cancel its request.
+	cancellationMargin = time.Second
+)
 
 // mayCancel reports whether the execution cancels a request that signers have signed, if that is rejected.
 func (e *execution) mayCancel(signers []ed25519.PrivateKey) bool {

@@ -94,7 +94,12 @@ func (e *execution) sendWithinQuota(head *schema.Head, request *schema.Request, 
 			done(result, err)
 			return
 		}
-		e.scope.Sleep(GetQuotaDelay(&rejected.Refusal), func() {
+		delay := GetQuotaDelay(&rejected.Refusal)
+		if remaining, hasDeadline := e.scope.GetRemainingTime(); hasDeadline && remaining < delay+cancellationMargin && e.mayCancel(signers) {
+			done(result, err)
+			return
+		}
+		e.scope.Sleep(delay, func() {
 			if e.scope.Err() != nil {
 				done(nil, err)
 				return

@@ -270,3 +270,18 @@ func listForwarded(message peermsg.Message) (requests []*schema.Request) {
 	}
 	return requests
 }
+
+func TestCallOverAQuotaIsCancelledBeforeItsDeadline(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	host := enrollHostileHosts(t, workload, 1)[0]
+	grant := schema.Grant{Services: []string{"web"}, MaxInstances: 1, OperationsPerMinute: 1}
+	require(t, workload.Administer(&schema.SetGroup{Group: "hostile", Grant: grant}))
+	require(t, host.Commit(&schema.OpenIncarnation{Process: "first"}, host.Key))
+	var err error
+	request := submit.Request{Build: submit.Fixed(&schema.OpenIncarnation{Process: "second"})}
+	host.Submitter.Execute(host.Lifetime.WithTimeout(8*time.Second), request, func(_ *submit.Result, result error) { err = result })
+	require(t, cluster.RunUntil(10*time.Second, "the call has failed", func() bool { return err != nil }))
+	if !peers.IsRejected(err, schema.QuotaExceeded) {
+		t.Errorf("the error is %v, expected a rejection for the quota", err)
+	}
+}
