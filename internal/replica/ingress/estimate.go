@@ -47,8 +47,8 @@ func (e *waitEstimator) sampleDrainRate(now time.Duration, hasBacklog bool) {
 	e.periodStart, e.answerCount = now, 0
 }
 
-// estimateWait takes the number of unanswered requests, and of those in the window. The latency covers the latter.
-func (e *waitEstimator) estimateWait(now time.Duration, load, windowCount int) time.Duration {
+// estimateWait takes the number of unanswered requests, and of those that delay no further one.
+func (e *waitEstimator) estimateWait(now time.Duration, load, concurrentCount int) time.Duration {
 	if load == 0 {
 		return time.Duration(estimateMargin * float64(min(e.latency, 100*time.Millisecond)))
 	}
@@ -56,7 +56,7 @@ func (e *waitEstimator) estimateWait(now time.Duration, load, windowCount int) t
 	if rate == 0 {
 		rate = initialDrainRate
 	}
-	wait := max(e.latency, now-e.lastProgress) + time.Duration(float64(max(0, load-windowCount))/rate*float64(time.Second))
+	wait := max(e.latency, now-e.lastProgress) + time.Duration(float64(max(0, load-concurrentCount))/rate*float64(time.Second))
 	return time.Duration(estimateMargin * float64(wait))
 }
 
@@ -84,5 +84,9 @@ func (f *Frontend) EstimateWait() time.Duration {
 
 // EstimateOwnWait considers this replica's backlog alone.
 func (f *Frontend) EstimateOwnWait() time.Duration {
-	return f.estimator.estimateWait(f.Scheduler.Now(), f.countLoad(), f.windowRequests)
+	concurrentCount := f.windowRequests
+	if f.hasBacklog() { // A further request then waits for the window too.
+		concurrentCount = 0
+	}
+	return f.estimator.estimateWait(f.Scheduler.Now(), f.countLoad(), concurrentCount)
 }
