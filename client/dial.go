@@ -46,7 +46,7 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 		return nil, err
 	}
 	name := strings.ToLower(strings.TrimSuffix(address, "."))
-	if domain := c.Chain().Genesis().Domain; strings.HasSuffix(name, "."+domain) {
+	if domain := c.Chain().Genesis().Domain; strings.HasSuffix(name, "."+domain) && schema.ValidateService(name) != nil { // A namespace may equal the domain.
 		service := schema.SplitDNSName(domain, name).Service
 		if schema.ServiceDNSName(domain, service) != name {
 			return nil, invalid.Errorf("%q is not the DNS name of a service", name)

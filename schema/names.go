@@ -86,6 +86,14 @@ func SplitLookupName(domain, name string) InstanceName {
 	return parsed
 }
 
+// CheckLookupName returns an error if name is both the DNS name of an alias, and a service in a namespace that equals domain.
+func CheckLookupName(domain, name string) error {
+	if alias := SplitLookupName(domain, name).Service; alias != name && strings.HasPrefix(alias, AliasPrefix) && ValidateService(name) == nil {
+		return invalid.Errorf("%q is ambiguous: use %s for the alias, or %s for the service in the namespace %s", name, alias, ServiceDNSName(domain, name), domain)
+	}
+	return nil
+}
+
 // SplitDNSName is the inverse of the three functions above, and also accepts a name without its
 // suffixes. The name must be in lower case. The result is not validated, and its Instance may be empty.
 func SplitDNSName(domain, name string) InstanceName {

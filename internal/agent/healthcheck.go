@@ -13,6 +13,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/redact"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/host/renewal"
 )
 
@@ -27,7 +28,7 @@ func newProbeTransport(credential *renewal.Credential, isCredentialMissing *atom
 	settings.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		isCredentialMissing.Store(credential == nil || time.Now().After(credential.Leaf.NotAfter))
 		if credential != nil {
-			certificate := &tls.Certificate{Certificate: [][]byte{credential.Leaf.Raw}, PrivateKey: credential.Key, Leaf: credential.Leaf}
+			certificate := blocking.BuildTLSCertificate(credential)
 			if request.SupportsCertificate(certificate) == nil {
 				return certificate, nil
 			}

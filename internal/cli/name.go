@@ -129,6 +129,9 @@ func newNameLookupCommand() *cobra.Command {
 		if _, err := s.StartResolver(ctx); err != nil {
 			return err
 		}
+		if err := schema.CheckLookupName(s.Chain().Genesis().Domain, config.NormalizeName(arguments[0])); err != nil {
+			return invalidInput(err)
+		}
 		service, instance := parseLookupName(arguments[0], s.Chain().Genesis().Domain)
 		query.Service, query.Instance, query.Port = service, cmp.Or(config.NormalizeName(query.Instance), instance), config.NormalizeName(query.Port)
 		query.Tag = config.NormalizeName(query.Tag)

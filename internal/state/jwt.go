@@ -49,7 +49,16 @@ func (t *transaction) planIssueJWT(request *VerifiedRequest, o *schema.IssueJWT)
 		t.terms, t.issuance = schema.CertificateTerms{BundleVersion: t.cluster.getRoots().Bundle.Version, RSAIssuer: key.Issuer}, t.makeShorterIssuance(lifetime)
 		t.rsaCertificateCount++
 		t.storeHost(host)
-	}, cmp.Or(t.checkJWTKey(key, o, lifetime), t.checkRSASigners(key), t.chargeHost(host, grant))
+	}, cmp.Or(t.checkJWTKey(key, o, lifetime), t.checkRSASigners(key), t.chargeHostForJWT(host, grant))
+}
+
+// chargeHostForJWT refuses with schema.QuotaExceeded, which ends the host's call, since a workload is waiting for the JWT.
+func (t *transaction) chargeHostForJWT(record *host, grant *parsedGrant) *schema.Refusal {
+	refusal := t.chargeHost(record, grant)
+	if refusal != nil {
+		refusal.Code = schema.QuotaExceeded
+	}
+	return refusal
 }
 
 func (t *transaction) chooseJWTLifetime(key *RSAKey, grant *parsedGrant) (time.Duration, *schema.Refusal) {

@@ -115,3 +115,14 @@ func TestRecoveryKeepsOnlyTheJWTKeysOfBothBranches(t *testing.T) {
 		requireEqual(h, "the number of JWT keys", len(h.getView().cluster.getRoots().Bundle.JWTKeys), len(h.getView().ListRSAKeys()))
 	}
 }
+
+func TestJWTOverTheRateOfItsHostExceedsAQuota(t *testing.T) {
+	t.Parallel()
+	h := newJWTHarness(t)
+	key := h.addJWTKey(1)
+	grant := makeGrant("web-*")
+	grant.Issuers, grant.OperationsPerMinute = []string{"frost", "jwt"}, 1
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+	h.execute(h.sign("h1", makeIssueJWT(key, "a", "first")))
+	h.refuse(schema.QuotaExceeded, "operations per minute", h.sign("h1", makeIssueJWT(key, "a", "second")))
+}

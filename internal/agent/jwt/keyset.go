@@ -13,9 +13,6 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
-// UseJWTSVID is the "use" of a key in a SPIFFE bundle, and useSignature that of RFC 7517.
-const UseJWTSVID, useSignature = "jwt-svid", "sig"
-
 // The paths below an issuer URL.
 const discoveryPath, keySetPath = "/.well-known/openid-configuration", "/keys"
 
@@ -28,11 +25,12 @@ func ListPublicKeys(bundle *verify.Bundle) map[string]crypto.PublicKey {
 	return keys
 }
 
-// EncodeKeySet returns the JWT keys of bundle as a JWK Set, which may be empty.
-func EncodeKeySet(bundle *verify.Bundle, use string) []byte {
+// EncodeKeySet returns the JWT keys of bundle as a JWK Set, which may be empty. The keys have the use "sig" of RFC 7517,
+// since libraries that do not know SPIFFE ignore a key with the use "jwt-svid".
+func EncodeKeySet(bundle *verify.Bundle) []byte {
 	set := jose.JSONWebKeySet{Keys: []jose.JSONWebKey{}}
 	for _, key := range bundle.JWTKeys {
-		set.Keys = append(set.Keys, jose.JSONWebKey{Key: thresholdrsa.MakeRSAKey(key.Modulus), KeyID: schema.FormatJWTKeyID(key.Modulus), Algorithm: string(jose.RS256), Use: use})
+		set.Keys = append(set.Keys, jose.JSONWebKey{Key: thresholdrsa.MakeRSAKey(key.Modulus), KeyID: schema.FormatJWTKeyID(key.Modulus), Algorithm: string(jose.RS256), Use: "sig"})
 	}
 	encoded, _ := json.Marshal(set) // It fails only for another type of key.
 	return encoded
@@ -51,7 +49,7 @@ func NewDiscoveryHandler(getBundle func() *verify.Bundle) http.Handler {
 			http.Error(response, "no replica has supplied the JWT keys", http.StatusServiceUnavailable)
 			return
 		case strings.HasSuffix(path, keySetPath):
-			body = EncodeKeySet(bundle, useSignature)
+			body = EncodeKeySet(bundle)
 		case len(bundle.JWTKeys) == 0:
 			http.Error(response, "the cluster has no JWT key", http.StatusNotFound)
 			return

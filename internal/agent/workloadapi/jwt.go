@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spiffe/go-spiffe/v2/bundle/jwtbundle"
 	"github.com/spiffe/go-spiffe/v2/proto/spiffe/workload"
@@ -22,6 +23,15 @@ import (
 	"github.com/lomafreight/septet/verify"
 )
 
+// otherServiceTimeout bounds how long the JWT of a caller's first service waits for those of its other services.
+const otherServiceTimeout = time.Second
+
+// A jwtResult has an SVID or an error.
+type jwtResult struct {
+	svid *workload.JWTSVID
+	err  error
+}
+
 // FetchJWTSVID fails if the first selected instance gets no JWT, and omits any other without one.
 func (s service) FetchJWTSVID(ctx context.Context, request *workload.JWTSVIDRequest) (*workload.JWTSVIDResponse, error) {
 	instances, states, err := s.waitForInstances(ctx)
@@ -35,21 +45,47 @@ func (s service) FetchJWTSVID(ctx context.Context, request *workload.JWTSVIDRequ
 	if err != nil {
 		return nil, err
 	}
-	response := new(workload.JWTSVIDResponse)
+	var ids []string
+	indexesByID := map[string][]int{}
 	for index, instance := range instances {
-		id := pki.FormatSPIFFEID(getTrustDomain(bundle), instance.Name.Service)
-		if request.SpiffeId != "" && request.SpiffeId != id || slices.ContainsFunc(response.Svids, func(svid *workload.JWTSVID) bool { return svid.SpiffeId == id }) {
-			continue
-		}
-		token, err := s.getJWT(ctx, instance.Name, states[index], bundle, request.Audience)
-		if err == nil {
-			response.Svids = append(response.Svids, &workload.JWTSVID{SpiffeId: id, Svid: token, Hint: instance.Name.String()})
-		} else if len(response.Svids) == 0 {
-			return nil, err
+		if id := pki.FormatSPIFFEID(getTrustDomain(bundle), instance.Name.Service); request.SpiffeId == "" || request.SpiffeId == id {
+			if indexesByID[id] == nil {
+				ids = append(ids, id)
+			}
+			indexesByID[id] = append(indexesByID[id], index)
 		}
 	}
-	if len(response.Svids) == 0 {
+	if len(ids) == 0 {
 		return nil, status.Errorf(codes.PermissionDenied, "no service of the caller has the SPIFFE ID %q", request.SpiffeId)
+	}
+	indexesByID[ids[0]] = indexesByID[ids[0]][:1]
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make([]chan jwtResult, len(ids))
+	for order, id := range ids {
+		results[order] = make(chan jwtResult, 1)
+		go func() {
+			var err error
+			for _, index := range indexesByID[id] {
+				var token string
+				if token, err = s.getJWT(ctx, instances[index].Name, states[index], bundle, request.Audience); err == nil {
+					results[order] <- jwtResult{svid: &workload.JWTSVID{SpiffeId: id, Svid: token, Hint: instances[index].Name.String()}}
+					return
+				}
+			}
+			results[order] <- jwtResult{err: err}
+		}()
+	}
+	first := <-results[0]
+	if first.err != nil {
+		return nil, first.err
+	}
+	defer time.AfterFunc(otherServiceTimeout, cancel).Stop() // The cache continues the requests.
+	response := &workload.JWTSVIDResponse{Svids: []*workload.JWTSVID{first.svid}}
+	for _, pending := range results[1:] {
+		if result := <-pending; result.err == nil {
+			response.Svids = append(response.Svids, result.svid)
+		}
 	}
 	return response, nil
 }
@@ -83,7 +119,7 @@ func (s service) FetchJWTBundles(_ *workload.JWTBundlesRequest, stream grpc.Serv
 		} else if err != nil {
 			return nil, err
 		}
-		return &workload.JWTBundlesResponse{Bundles: map[string][]byte{"spiffe://" + getTrustDomain(bundle): jwt.EncodeKeySet(bundle, jwt.UseJWTSVID)}}, nil
+		return &workload.JWTBundlesResponse{Bundles: map[string][]byte{"spiffe://" + getTrustDomain(bundle): jwt.EncodeKeySet(bundle)}}, nil
 	})
 }
 

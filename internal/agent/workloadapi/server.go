@@ -160,6 +160,7 @@ func startExpiryTimer(states []State) <-chan time.Time {
 // buildSVIDResponse fails if the first instance has no usable certificate, and omits any other without one.
 func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVIDResponse, error) {
 	response := new(workload.X509SVIDResponse)
+	bundle := selectBundle(states)
 	for index, state := range states {
 		name, credential := instances[index].Name, state.Credential
 		if state.IsStarting {
@@ -179,7 +180,7 @@ func buildSVIDResponse(instances []Instance, states []State) (*workload.X509SVID
 		}
 		response.Svids = append(response.Svids, &workload.X509SVID{
 			SpiffeId: credential.Leaf.URIs[0].String(), X509Svid: encodeCertificates(credential.ListChain()), X509SvidKey: key,
-			Bundle: encodeCertificates(state.Bundle.ListCertificates()), Hint: name.String(),
+			Bundle: encodeCertificates(bundle.ListCertificates()), Hint: name.String(),
 		})
 	}
 	return response, addRevocationLists(response, &response.Crl, instances, states)
@@ -209,11 +210,12 @@ func checkCredential(name schema.InstanceName, state State) error {
 // buildBundlesResponse needs no usable certificate, since a revoked caller still verifies its peers. Without a
 // credential it needs a CRL from a replica: the bundle of the state file may be older than the caller's.
 func buildBundlesResponse(instances []Instance, states []State) (*workload.X509BundlesResponse, error) {
+	if slices.ContainsFunc(states, func(state State) bool { return state.IsStarting }) {
+		return nil, errResponseDeferred
+	}
 	for _, state := range states {
 		var certificate *x509.Certificate // Its URI has the trust domain.
 		switch list := state.RevocationList; {
-		case state.IsStarting:
-			return nil, errResponseDeferred
 		case state.Credential != nil:
 			certificate = state.Credential.Leaf
 		case list != nil && list.Receipt != nil:
@@ -221,10 +223,26 @@ func buildBundlesResponse(instances []Instance, states []State) (*workload.X509B
 		default:
 			continue
 		}
-		response := &workload.X509BundlesResponse{Bundles: map[string][]byte{"spiffe://" + certificate.URIs[0].Host: encodeCertificates(state.Bundle.ListCertificates())}}
+		response := &workload.X509BundlesResponse{Bundles: map[string][]byte{"spiffe://" + certificate.URIs[0].Host: encodeCertificates(selectBundle(states).ListCertificates())}}
 		return response, addRevocationLists(response, &response.Crl, instances, states)
 	}
 	return nil, status.Error(codes.Unavailable, "no certificate has been issued yet")
+}
+
+func trustsRSA(state State) bool { return state.Bundle != nil && state.Bundle.TrustsRSA }
+
+// selectBundle returns the newest bundle in states, or nil. A trust domain has one bundle for each caller, so
+// the result has the RSA roots if any instance trusts them.
+func selectBundle(states []State) (newest *verify.Bundle) {
+	for _, state := range states {
+		if bundle := state.Bundle; bundle != nil && (newest == nil || bundle.Version > newest.Version || bundle.Version == newest.Version && bundle.TrustsRSA) {
+			newest = bundle
+		}
+	}
+	if slices.ContainsFunc(states, trustsRSA) {
+		return newest.WithRSA()
+	}
+	return newest
 }
 
 // addRevocationLists sets field, which is in response, to the CRL of each root from the newest list in states.
@@ -237,7 +255,7 @@ func addRevocationLists(response proto.Message, field *[][]byte, instances []Ins
 				newest = list
 			}
 		}
-		if slices.ContainsFunc(states, func(state State) bool { return state.Bundle != nil && state.Bundle.TrustsRSA }) {
+		if slices.ContainsFunc(states, trustsRSA) {
 			newest = revocation.WithRSA(newest)
 		}
 		if newest == nil {

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/agent/jwt"
 	"github.com/lomafreight/septet/internal/agent/unixsocket"
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -36,7 +37,11 @@ func makeSocketPath(t *testing.T) string {
 }
 
 func newTestServer(t *testing.T, index *Index, path string) *unixsocket.Server {
-	api := NewServer(index, nil)
+	return newTestServerWithCache(t, index, nil, path)
+}
+
+func newTestServerWithCache(t *testing.T, index *Index, jwts *jwt.Cache, path string) *unixsocket.Server {
+	api := NewServer(index, jwts)
 	t.Cleanup(api.Stop)
 	server := unixsocket.NewServer(unixsocket.Config{
 		Path: path, OpenDirectory: func() (*os.Root, error) { return os.OpenRoot(filepath.Dir(path)) },

@@ -100,11 +100,16 @@ func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
 	if err := revocation.CheckCertificate(list, i.config.Name, credential.Leaf, time.Now()); err != nil {
 		return nil, errors.Join(err, i.Err())
 	}
+	return BuildTLSCertificate(credential), nil
+}
+
+// BuildTLSCertificate returns the key and the whole chain of credential.
+func BuildTLSCertificate(credential *renewal.Credential) *tls.Certificate {
 	certificate := &tls.Certificate{PrivateKey: credential.Key, Leaf: credential.Leaf}
 	for _, element := range credential.ListChain() {
 		certificate.Certificate = append(certificate.Certificate, element.Raw)
 	}
-	return certificate, nil
+	return certificate
 }
 
 func (i *Identity) requireCredential() (*renewal.Credential, error) {

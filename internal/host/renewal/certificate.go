@@ -122,5 +122,7 @@ func (c *Credential) matchesContents(config *IdentityConfig) bool {
 	}
 	aliasNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(config.ExtraNames, name) })
 	return len(names) == len(aliasNames)+len(config.ExtraNames) && config.UsesRSA == (c.Leaf.SignatureAlgorithm == x509.SHA256WithRSA) &&
-		slices.EqualFunc(aliasNames, config.Aliases, func(name, alias string) bool { return strings.HasPrefix(name, alias+".") })
+		slices.EqualFunc(aliasNames, config.Aliases, func(name, alias string) bool {
+			return len(c.Leaf.URIs) > 0 && name == schema.AliasDNSName(c.Leaf.URIs[0].Host, alias) // The SPIFFE ID has the domain.
+		})
 }

@@ -79,6 +79,10 @@ func runSearch(snapshot *Snapshot, log Log, query, after string) *search {
 		}
 		return s
 	}
+	if err := schema.CheckLookupName(snapshot.Chain.Genesis().Domain, strings.ToLower(s.Query)); err != nil {
+		s.addError("%v.", err)
+		return s
+	}
 	name := parseName(snapshot.Chain.Genesis().Domain, s.Query)
 	if s.Query != "" {
 		if err := (names.Query{Service: strings.TrimPrefix(name.Service, schema.AliasPrefix), Instance: name.Instance}).Validate(); err != nil {
