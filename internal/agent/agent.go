@@ -14,6 +14,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +48,7 @@ type agent struct {
 	// consulRegistry is nil without that listener.
 	consulRegistry  *consul.Registry
 	claims          claimSet
+	claimRules      ruleUpdates
 	directories     directoryClaims
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
@@ -93,7 +95,8 @@ func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) 
 	a := &agent{
 		host: host, client: cluster, logger: logger, registry: program.NewMetricsRegistry(), resolverStarted: make(chan struct{}),
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
-		revocationFiles: revocationFiles{restored: map[[sha256.Size]byte]bool{}},
+		revocationFiles: revocationFiles{reads: workqueue.NewStallTolerant(1, maxStalledCalls, readStallTimeout), restored: map[[sha256.Size]byte]bool{}},
+		claimRules:      ruleUpdates{applied: make(chan struct{})},
 	}
 	a.instances, a.jwts = newInstanceRegistry(a), jwt.NewCache(a.client.IssueJWT)
 	a.registry.MustRegister(uncheckedCollector{a.collectDials})
@@ -117,26 +120,32 @@ func (a *agent) run(ctx context.Context) error {
 
 // closeDeliveries waits for the running writes, but lets no hung volume keep the agent from ending.
 func (a *agent) closeDeliveries() {
-	if _, err := callWithTimeout(readTimeout, func() any { a.deliveries.close(); return nil }); err != nil {
+	if err := runWithTimeout(readTimeout, a.deliveries.close); err != nil {
 		a.logger.Warn("an operation on the files of an instance is still running", "error", err)
 	}
 }
 
-// startComponents starts the instances, and then runs in group every component that uses them.
+// startComponents starts the instances and every component that uses them, and then follows the configuration.
 func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) error {
-	if err := a.applyConfiguration(ctx, a.host); err != nil {
+	applyChanges, err := a.publishConfiguration(a.host)
+	if err != nil {
 		return err
 	}
+	var starts sync.WaitGroup
+	starts.Go(func() { applyChanges(ctx) })
+	defer starts.Wait()
+	_ = runWithTimeout(2*sharedWaitTimeout, starts.Wait) // The components also serve while instances are starting.
 	if err := a.openConsulRegistry(ctx); err != nil {
 		return err
 	}
-	a.client.MarkInstancesComplete()
-	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
 	components := []component{
-		a.serveStatus, a.serveWorkloadAPI, a.serveClaims, a.serveConsul, a.serveACME, a.serveOIDC, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials, a.followConfigSource,
+		a.serveStatus, a.serveWorkloadAPI, a.serveClaimsAfterRules, a.serveConsul, a.serveACME, a.serveOIDC, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials,
 	}
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })
 	}
-	return nil
+	starts.Wait()
+	a.client.MarkInstancesComplete()
+	a.logger.Info("agent started", "instances", len(a.host.Services), "dns", a.host.Agent.DNSListen, "status", a.host.Agent.StatusListen)
+	return a.followConfigSource(ctx)
 }

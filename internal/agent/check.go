@@ -12,14 +12,17 @@ import (
 // user could not apply on this machine. It changes nothing.
 func CheckServices(host *config.Host) error {
 	_, tokenErr := loadConsulToken(&host.Agent)
-	return errors.Join(tokenErr, checkEachService(host.Services), checkClaimRules(host.Claims), errors.Join(checkNewDirectories(host.Services, nil)...))
+	return errors.Join(tokenErr, checkEachService(host.Services), checkNewClaimRules(host.Claims, nil), errors.Join(checkNewDirectories(host.Services, nil)...))
 }
 
 func checkEachService(services []config.Service) error {
-	var problems []error
-	for _, service := range services {
-		problems = append(problems, checkService(service)...)
-	}
+	problems := make([]error, len(services))
+	runForEach(services, func(index int, service config.Service) {
+		found, err := callWithTimeout(readTimeout, func() []error { return checkService(service) })
+		if problems[index] = errors.Join(found...); err != nil {
+			problems[index] = fmt.Errorf("instance %s: %w", service.InstanceName(), err)
+		}
+	})
 	return errors.Join(problems...)
 }
 

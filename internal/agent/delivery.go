@@ -47,6 +47,8 @@ type delivery struct {
 	task *workqueue.Task
 	// isReloadCheckDue is set by each reload of the agent.
 	isReloadCheckDue atomic.Bool
+	// isWriteFailing is set while a write, not only the reload command, waits for its next attempt.
+	isWriteFailing atomic.Bool
 
 	// Only task uses the remaining fields.
 	writtenCertificate certificateSummary
@@ -62,6 +64,8 @@ type delivery struct {
 	// These end the waits of the next write. Each is zero until its wait begins.
 	successorDeadline, listDeadline time.Time
 	retryDelay                      time.Duration
+	// nextReloadTime is the end of the backoff of a failed reload command. A new write does not wait for it.
+	nextReloadTime time.Time
 }
 
 func newDelivery(i *instance) *delivery {
@@ -83,19 +87,29 @@ func (d *delivery) deliverWhenDue(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
-	d.checkFiles()
+	isAgentReload := d.isReloadCheckDue.Swap(false)
+	d.checkFiles(isAgentReload)
 	current := d.instance.getSnapshot()
 	if current.certificate == (certificateSummary{}) && !d.instance.hasFormerCertificate || d.isWritten(current) && !d.isReloadPending {
 		d.recordProgress()
+		return
+	}
+	if delay := time.Until(d.nextReloadTime); delay > 0 && d.isWritten(current) && !isAgentReload {
+		d.recordProgress()
+		d.task.ScheduleAfter(delay)
 		return
 	}
 	switch delay := d.computeDelay(current, time.Now()); {
 	case delay > 0:
 		d.task.ScheduleAfter(min(delay, refusalCheckInterval))
 	case d.deliverSnapshot(ctx, current):
-		d.retryDelay = minDeliveryDelay
+		d.retryDelay, d.nextReloadTime = minDeliveryDelay, time.Time{}
+		d.isWriteFailing.Store(false)
 	default:
-		d.task.ScheduleAfter(d.retryDelay/2 + rand.N(d.retryDelay/2))
+		backoff := d.retryDelay/2 + rand.N(d.retryDelay/2)
+		d.nextReloadTime = time.Now().Add(backoff)
+		d.isWriteFailing.Store(!d.isWritten(current))
+		d.task.ScheduleAfter(backoff)
 		d.retryDelay = min(2*d.retryDelay, maxDeliveryDelay)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,6 +19,9 @@ const (
 	maxConcurrentCommands = 256
 	// maxTotalDeliveries bounds the threads of a host that has a file system for each instance.
 	maxTotalDeliveries = 2 * maxConcurrentCommands
+	// After deliveryStallTimeout without progress, running deliveries no longer count towards these limits. A class
+	// alone does not isolate a volume that is mounted after the start, or an owner whose lookup hangs.
+	deliveryStallTimeout = 250 * time.Millisecond
 )
 
 // A deviceID identifies a file system. It is 0 for one that does not answer.
@@ -52,30 +56,28 @@ type deliveryClass struct {
 
 // deliveryQueues runs the deliveries of all instances.
 type deliveryQueues struct {
-	// slots has an element for each running delivery.
-	slots  chan struct{}
+	// total runs each delivery that the queue of its class has started.
+	total  *workqueue.Queue
 	mutex  sync.Mutex
 	queues map[deliveryClass]*workqueue.Queue
 }
 
 func newDeliveryQueues() *deliveryQueues {
-	return &deliveryQueues{slots: make(chan struct{}, maxTotalDeliveries), queues: map[deliveryClass]*workqueue.Queue{}}
+	total := workqueue.NewStallTolerant(maxTotalDeliveries, 2*maxStalledCalls, deliveryStallTimeout)
+	return &deliveryQueues{total: total, queues: map[deliveryClass]*workqueue.Queue{}}
 }
 
 func (q *deliveryQueues) newTask(class deliveryClass, run func()) *workqueue.Task {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.queues[class] == nil {
-		q.queues[class] = workqueue.New(maxConcurrentDeliveries)
+		workerCount := maxConcurrentDeliveries
 		if class.hasCommand {
-			q.queues[class].RaiseLimit(maxConcurrentCommands)
+			workerCount = maxConcurrentCommands
 		}
+		q.queues[class] = workqueue.NewStallTolerant(workerCount, maxStalledCalls, deliveryStallTimeout)
 	}
-	return q.queues[class].NewTask(func() {
-		q.slots <- struct{}{}
-		defer func() { <-q.slots }()
-		run()
-	})
+	return q.queues[class].NewTask(func() { q.total.Run(run) })
 }
 
 // close waits for the running deliveries.

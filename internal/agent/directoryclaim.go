@@ -9,18 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/renewal"
-)
-
-const (
-	// claimTimeout bounds how long the hung volume of one instance delays the first write of another.
-	claimTimeout = 2 * time.Second
-	// A claim that takes longer than slowClaimDelay no longer counts towards maxConcurrentStarts.
-	slowClaimDelay = 100 * time.Millisecond
 )
 
 // A directoryKey names a directory, which need not exist. Links and bind mounts give two configured paths a common key.
@@ -120,20 +112,11 @@ func (s *fileStore) newSharedDirectoryError(other *fileStore) error {
 	return fmt.Errorf("%s is also the directory of another instance, %s, as %s", s.settings.Directory, other.name, other.settings.Directory)
 }
 
-// claimDirectories returns when each store has claimed its directory, or has tried for claimTimeout.
+// claimDirectories returns when each store has claimed its directory, or has tried for sharedWaitTimeout.
 func claimDirectories(stores []*fileStore) {
-	var claims sync.WaitGroup
-	slots := make(chan struct{}, maxConcurrentStarts)
-	for _, s := range stores {
-		slots <- struct{}{}
-		claims.Go(func() {
-			releaseSlot := sync.OnceFunc(func() { <-slots })
-			defer releaseSlot()
-			defer time.AfterFunc(slowClaimDelay, releaseSlot).Stop()
-			s.claimDirectory()
-		})
-	}
-	_, _ = callWithTimeout(claimTimeout, func() any { claims.Wait(); return nil }) // A later claim is an ordinary second one.
+	runForEach(stores, func(_ int, s *fileStore) {
+		_ = runWithTimeout(sharedWaitTimeout, s.claimDirectory) // A later claim is an ordinary second one.
+	})
 }
 
 // resolvePath returns path without links, like a pathResolver, but also if its last elements or the target of a link are absent.

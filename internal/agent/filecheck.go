@@ -32,8 +32,8 @@ type fileCheck struct {
 
 // checkFiles sets d.isDamaged if a file is missing or empty, or the path leads to other files. After a reload of
 // the agent it does so for any change. At other times an edit stays, since each write may cause it again.
-func (d *delivery) checkFiles() {
-	i, isReload := d.instance, d.isReloadCheckDue.Swap(false)
+func (d *delivery) checkFiles(isReload bool) {
+	i := d.instance
 	if isReload {
 		d.store.claimDirectory()
 	}
@@ -89,7 +89,7 @@ func (d *delivery) listWrittenNames() []string {
 	})
 }
 
-// scheduleFileCheck makes the delivery of i, if it has one, check its files. One that has failed does so before its next attempt.
+// scheduleFileCheck makes the delivery of i, if it has one, check its files. One whose write has failed does so before its next attempt.
 func (i *instance) scheduleFileCheck(isReload bool) {
 	if i.delivery == nil {
 		return
@@ -98,7 +98,7 @@ func (i *instance) scheduleFileCheck(isReload bool) {
 		i.delivery.isReloadCheckDue.Store(true)
 	}
 	i.mutex.Lock()
-	isDue := i.lifecycle.isRunning() && (isReload || i.deliveryErr == nil)
+	isDue := i.lifecycle.isRunning() && (isReload || !i.delivery.isWriteFailing.Load())
 	i.mutex.Unlock()
 	if isDue {
 		i.delivery.task.Schedule()

@@ -304,19 +304,33 @@ func (d *credentialDirectory) getMode(name string) fs.FileMode {
 	return 0o644
 }
 
+// concurrentWriteSlots bounds the threads that all deliveries add to their own, since each write to a hung volume keeps one.
+var concurrentWriteSlots = make(chan struct{}, maxStalledCalls)
+
 // fillGeneration writes the files, and opens the directory to readers only once all are final.
 // They are written concurrently, since on a busy disk each sync in a sequence delays the delivery.
 // An unchanged file is already durable, and is hard-linked if the file system allows that.
 func (d *credentialDirectory) fillGeneration(generation string, files map[string][]byte) error {
 	var writes errgroup.Group
+	var err error
 	for name, content := range files {
-		if !d.isUnchanged(name, content) || d.root.Link(filepath.Join(credentials.CurrentLink, name), filepath.Join(generation, name)) != nil {
+		if d.isUnchanged(name, content) && d.root.Link(filepath.Join(credentials.CurrentLink, name), filepath.Join(generation, name)) == nil {
+			continue
+		}
+		writeFile := func() error {
+			return createFile(d.root, filepath.Join(generation, name), content, fileAccess{d.owner, d.getMode(name)})
+		}
+		select {
+		case concurrentWriteSlots <- struct{}{}:
 			writes.Go(func() error {
-				return createFile(d.root, filepath.Join(generation, name), content, fileAccess{d.owner, d.getMode(name)})
+				defer func() { <-concurrentWriteSlots }()
+				return writeFile()
 			})
+		default:
+			err = errors.Join(err, writeFile())
 		}
 	}
-	if err := writes.Wait(); err != nil {
+	if err := errors.Join(err, writes.Wait()); err != nil {
 		return err
 	}
 	return applyToDirectory(d.root, generation, publishDirectory)

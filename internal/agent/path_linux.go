@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -10,10 +9,8 @@ import (
 // searchFlags open a directory without needing permission to read it.
 const searchFlags = unix.O_PATH | unix.O_DIRECTORY
 
-// getDescriptorPath returns a path at which this process, and a child before its exec, finds the open directory.
-func getDescriptorPath(directory *os.File) string {
-	return fmt.Sprint("/proc/self/fd/", directory.Fd())
-}
+// findOwnExecutable returns a path that stays valid when an upgrade replaces or deletes the file.
+func findOwnExecutable() (string, error) { return "/proc/self/exe", nil }
 
 // isProcessFileSystem reports whether directory is in /proc.
 func isProcessFileSystem(directory *os.File) bool {

@@ -55,9 +55,11 @@ func (a *agent) reloadConfiguration(ctx context.Context) error {
 	if err := a.checkReloadable(*host); err != nil {
 		return err
 	}
-	if err := a.applyConfiguration(ctx, host); err != nil {
+	applyChanges, err := a.publishConfiguration(host)
+	if err != nil {
 		return err
 	}
+	applyChanges(ctx)
 	a.staleOverride.setEndTime(host.Agent.ServeStaleUntil, a.logger)
 	if a.configSource.OnAccept != nil {
 		a.configSource.OnAccept(host)
@@ -65,17 +67,17 @@ func (a *agent) reloadConfiguration(ctx context.Context) error {
 	return nil
 }
 
-// applyConfiguration applies the settings that can be reloaded, apart from serve_stale_until.
-func (a *agent) applyConfiguration(ctx context.Context, host *config.Host) error {
+// publishConfiguration publishes the settings that can be reloaded, apart from serve_stale_until. Its result stops and starts the instances.
+func (a *agent) publishConfiguration(host *config.Host) (applyChanges func(context.Context), err error) {
 	if len(host.Claims) > 0 { // The first claim must not wait for the CRL.
 		a.instances.markHasInstances()
 	}
-	a.claims.setRules(host.Claims, a.logger)
-	return a.applyServices(ctx, host.Services)
+	a.updateClaimRules(host.Claims)
+	return a.buildServiceUpdate(host.Services).publish()
 }
 
-// applyServices makes services the instances of configurationSource.
-func (a *agent) applyServices(ctx context.Context, services []config.Service) error {
+// buildServiceUpdate returns the update that makes services the instances of configurationSource.
+func (a *agent) buildServiceUpdate(services []config.Service) *registryUpdate {
 	update, isListed := a.instances.newUpdate(configurationSource), make(map[schema.InstanceName]bool, len(services))
 	for index, service := range services {
 		update.Upsert(service, uint32(index))
@@ -86,7 +88,7 @@ func (a *agent) applyServices(ctx context.Context, services []config.Service) er
 			update.Remove(service.InstanceName())
 		}
 	}
-	return update.Commit(ctx)
+	return update
 }
 
 func (a *agent) listConfiguredServices() (services []config.Service) {
@@ -106,7 +108,7 @@ func (a *agent) restoreCredentials(ctx context.Context) error {
 
 // checkReloadable returns an error unless the agent can apply host without a restart.
 func (a *agent) checkReloadable(host config.Host) error {
-	if err := checkClaimRules(host.Claims); err != nil {
+	if err := checkNewClaimRules(host.Claims, a.claimRules.getRules()); err != nil {
 		return err
 	}
 	services := host.Services
@@ -125,8 +127,7 @@ func CheckChangedServices(host config.Host, accepted []config.Service) error {
 	changed := slices.DeleteFunc(slices.Clone(host.Services), func(service config.Service) bool {
 		return reflect.DeepEqual(acceptedByName[service.InstanceName()], service)
 	})
-	checkErr, timeoutErr := callWithTimeout(readTimeout, func() error { return checkEachService(changed) })
-	return errors.Join(checkErr, timeoutErr, errors.Join(checkNewDirectories(host.Services, accepted)...))
+	return errors.Join(checkEachService(changed), errors.Join(checkNewDirectories(host.Services, accepted)...))
 }
 
 func indexServices(services []config.Service) map[schema.InstanceName]config.Service {

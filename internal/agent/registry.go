@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/schema"
@@ -100,7 +98,7 @@ func (r *instanceRegistry) newUpdate(source sourceID) *registryUpdate {
 // Upsert adds the instance of service, or restarts it if its settings differ. Index orders it among those of the source.
 // Its Workload API user and group and its ACME key are read in either case.
 func (u *registryUpdate) Upsert(service config.Service, index uint32) {
-	u.upserts = append(u.upserts, upsert{&service, index, loadListenerSettings(&service)})
+	u.upserts = append(u.upserts, upsert{service: &service, index: index})
 }
 
 // Remove stops and releases the instance, if the source has it. Its files stay.
@@ -109,16 +107,27 @@ func (u *registryUpdate) Remove(name schema.InstanceName) { u.removals = append(
 // Commit returns once the changed instances have started. They run until ctx is done. It fails, and
 // changes nothing, only if a source with a lower ID has one of its upserts. Updates may commit concurrently.
 func (u *registryUpdate) Commit(ctx context.Context) error {
-	r := u.registry
-	r.mutex.Lock()
-	if err := u.checkSource(); err != nil {
-		r.mutex.Unlock()
-		return err
+	applyChanges, err := u.publish()
+	if err == nil {
+		applyChanges(ctx)
 	}
-	applyChanges := r.publishChanges(u.replaceInstances())
-	r.mutex.Unlock()
-	applyChanges(ctx)
-	return nil
+	return err
+}
+
+// publish is the part of Commit that makes the instances visible. Its result stops and starts them.
+func (u *registryUpdate) publish() (applyChanges func(context.Context), err error) {
+	r, reads := u.registry, readListenerSettings(u.upserts)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := u.checkSource(); err != nil {
+		return nil, err
+	}
+	for index := range u.upserts {
+		service := u.upserts[index].service
+		u.upserts[index].listeners = reads.buildSettings(service, r.instances[service.InstanceName()])
+	}
+	r.followLateReads(reads)
+	return r.publishChanges(u.replaceInstances()), nil
 }
 
 // checkSource is called with the mutex of the registry.
@@ -145,7 +154,7 @@ func (u *registryUpdate) replaceInstances() (changes []instanceChange, updated [
 		switch previous := r.instances[name]; {
 		case previous == nil || previous.source != u.source || !reflect.DeepEqual(previous.service, upsert.service):
 			changes = append(changes, instanceChange{name, previous, newInstance(r.agent, u.source, upsert)})
-		case previous.index != upsert.index || !reflect.DeepEqual(previous.listeners.Load(), upsert.listeners):
+		case previous.index != upsert.index || !previous.listeners.Load().isEqual(upsert.listeners):
 			previous.index = upsert.index
 			previous.listeners.Store(upsert.listeners)
 			updated = append(updated, previous)
@@ -226,7 +235,7 @@ func (r *instanceRegistry) stopInstances(changes []instanceChange) {
 		}
 		r.agent.declareEndpoint(change)
 	}
-	if _, err := callWithTimeout(stopTimeout, func() any { closes.Wait(); return nil }); err != nil {
+	if err := runWithTimeout(stopTimeout, closes.Wait); err != nil {
 		r.agent.logger.Warn("a write of a stopped instance is still running", "error", err)
 	}
 }
@@ -234,25 +243,20 @@ func (r *instanceRegistry) stopInstances(changes []instanceChange) {
 // startInstances lets no instance write before all have read their former directories and claimed their new ones.
 func (r *instanceRegistry) startInstances(ctx context.Context, changes []instanceChange) {
 	var stores []*fileStore
-	var reads, starts errgroup.Group
-	reads.SetLimit(maxConcurrentStarts)
+	var reads sync.WaitGroup
+	changes = slices.DeleteFunc(slices.Clone(changes), func(change instanceChange) bool { return change.next == nil })
+	replacements := slices.DeleteFunc(slices.Clone(changes), func(change instanceChange) bool { return change.previous == nil })
+	reads.Go(func() {
+		runForEach(replacements, func(_ int, change instanceChange) { change.next.inheritCredential(change.previous) })
+	})
 	for _, change := range changes {
-		if change.next != nil && change.previous != nil {
-			reads.Go(func() error { change.next.inheritCredential(change.previous); return nil })
-		}
-		if change.next != nil && change.next.delivery != nil {
+		if change.next.delivery != nil {
 			stores = append(stores, change.next.delivery.store)
 		}
 	}
 	claimDirectories(stores)
-	_ = reads.Wait()
-	starts.SetLimit(maxConcurrentStarts)
-	for _, change := range changes {
-		if change.next != nil {
-			starts.Go(func() error { change.next.start(ctx, change.previous); return nil })
-		}
-	}
-	_ = starts.Wait()
+	reads.Wait()
+	runForEach(changes, func(_ int, change instanceChange) { change.next.start(ctx, change.previous) })
 }
 
 func (r *instanceRegistry) finishChanges(changes []instanceChange, done chan struct{}) {

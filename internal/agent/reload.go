@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"syscall"
 	"time"
@@ -32,8 +31,10 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 		return fmt.Errorf("reload command %q: %w", redact.MaskCommand(arguments)[0], err)
 	}
 	defer directory.Close()
-	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Dir, command.Env = getDescriptorPath(directory), append(os.Environ(), "PWD="+directory.Name())
+	command, err := newLauncherCommand(ctx, directory, arguments)
+	if err != nil {
+		return fmt.Errorf("reload command %w", describeCommandError(arguments, err))
+	}
 	// A timeout ends the command's children too. After its exit they remain, since one may be the server.
 	groupID, stopLeader := startGroupLeader()
 	defer stopLeader()

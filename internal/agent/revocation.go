@@ -19,6 +19,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
+	"github.com/lomafreight/septet/internal/base/workqueue"
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/host/revocation"
 )
@@ -29,9 +30,14 @@ const maxRevocationFileSize = 48 << 20
 // errListReplaced says that a stored list need not be decoded.
 var errListReplaced = errors.New("a replica has supplied this CRL or a later one")
 
+var errListNotDecoded = errors.New("the stored CRL has not been decoded")
+
 // The client holds the agent's only CRL. A revocationFiles converts between it and the instances'
 // files, once for each list however many instances there are.
 type revocationFiles struct {
+	// reads runs one read of a whole file at a time, so that the next can use its result.
+	reads *workqueue.Queue
+
 	mutex sync.Mutex
 	// restored holds the SHA-256 of each file whose list the client has been given.
 	restored map[[sha256.Size]byte]bool
@@ -76,29 +82,52 @@ func (f *revocationFiles) restoreList(cluster *blocking.Client, root *os.Root) (
 		return nil, err
 	}
 	defer file.Close()
+	return f.restoreListFrom(cluster, file)
+}
+
+// restoreListFrom does not hold the mutex while it reads file, which may hang.
+func (f *revocationFiles) restoreListFrom(cluster *blocking.Client, file io.ReaderAt) (lists []*x509.RevocationList, err error) {
 	hash := sha256.New()
 	length, err := io.Copy(hash, io.NewSectionReader(file, 0, maxRevocationFileSize))
-	digest := [sha256.Size]byte(hash.Sum(nil))
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	if err != nil {
 		return nil, err
 	}
+	digest := [sha256.Size]byte(hash.Sum(nil))
+	if lists, err = f.restoreContent(cluster, digest, nil); !errors.Is(err, errListNotDecoded) {
+		return lists, err
+	}
+	f.reads.Run(func() {
+		if lists, err = f.restoreContent(cluster, digest, nil); !errors.Is(err, errListNotDecoded) {
+			return
+		}
+		content := make([]byte, length)
+		if _, err = file.ReadAt(content, 0); err == nil {
+			lists, err = f.restoreContent(cluster, sha256.Sum256(content), content)
+		}
+	})
+	return lists, err
+}
+
+// restoreContent gives cluster the CRLs of the file with digest. If content is nil and it needs that, it returns errListNotDecoded.
+func (f *revocationFiles) restoreContent(cluster *blocking.Client, digest [sha256.Size]byte, content []byte) (_ []*x509.RevocationList, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if held, _ := cluster.RevocationList(); f.restored[digest] && held != nil && held.Receipt != nil {
 		return nil, errListReplaced
 	}
 	if digest != f.decodedDigest {
-		content := make([]byte, length)
-		_, readErr := file.ReadAt(content, 0)
-		lists, parseErr := credentials.DecodeRevocationLists(content)
-		if readErr != nil || parseErr != nil {
-			return nil, cmp.Or(readErr, parseErr)
+		if content == nil {
+			return nil, errListNotDecoded
 		}
-		f.decodedDigest, f.decodedLists = sha256.Sum256(content), lists
+		lists, err := credentials.DecodeRevocationLists(content)
+		if err != nil {
+			return nil, err
+		}
+		f.decodedDigest, f.decodedLists = digest, lists
 	}
-	if !f.restored[f.decodedDigest] { // A failure may end once the client has a longer chain or a later bundle.
+	if !f.restored[digest] { // A failure may end once the client has a longer chain or a later bundle.
 		err = cluster.RestoreRevocationList(f.decodedLists...)
-		f.restored[f.decodedDigest] = err == nil
+		f.restored[digest] = err == nil
 	}
 	return f.decodedLists, err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -12,22 +11,6 @@ import (
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/host/renewal"
 )
-
-// readTimeout bounds how long a hung file system delays a start or a reload.
-const readTimeout = 10 * time.Second
-
-// callWithTimeout returns the result of read, or an error after timeout. A system call cannot be
-// interrupted, so read may still be running then.
-func callWithTimeout[T any](timeout time.Duration, read func() T) (result T, err error) {
-	results := make(chan T, 1)
-	go func() { results <- read() }()
-	select {
-	case result = <-results:
-		return result, nil
-	case <-time.After(timeout):
-		return result, fmt.Errorf("a file system has not answered within %v", timeout)
-	}
-}
 
 // A trustVersion changes whenever the client may be able to verify more credentials.
 type trustVersion struct {

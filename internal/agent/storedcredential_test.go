@@ -187,7 +187,7 @@ func TestCredentialIsAdoptedWhenAHungReadReturns(t *testing.T) {
 		return findDeviceID(path)
 	}
 	getStatus := runWithStatusListener(t, a)
-	waitUntil(t, "the read has timed out", func() bool { return len(getStatus().Instances) == 1 })
+	waitForProblem(t, getStatus, "no certificate has been delivered") // The read has timed out.
 	unblockRead()
 	waitUntil(t, "the stored credential is in use", func() bool { return getStatus().Instances[0].Index == expected.Receipt.Index })
 }

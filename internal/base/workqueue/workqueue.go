@@ -19,6 +19,7 @@ type Queue struct {
 	pending                     []*Task
 	workerCount, maxWorkerCount int
 	isClosed                    bool
+	stalls                      stallDetector
 }
 
 // New returns a Queue that runs at most maxWorkerCount tasks at once.
@@ -26,13 +27,6 @@ func New(maxWorkerCount int) *Queue {
 	q := &Queue{maxWorkerCount: maxWorkerCount}
 	q.runEnded.L = &q.mutex
 	return q
-}
-
-// RaiseLimit lets at least maxWorkerCount tasks run at once. Each later call of Schedule can add a worker.
-func (q *Queue) RaiseLimit(maxWorkerCount int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.maxWorkerCount = max(q.maxWorkerCount, maxWorkerCount)
 }
 
 // Close waits for the running tasks. No task starts afterwards.
@@ -69,10 +63,29 @@ func (t *Task) Schedule() {
 		return
 	}
 	q.pending = append(q.pending, t)
-	if q.workerCount < q.maxWorkerCount {
-		q.workerCount++
-		go q.runWorker()
+	if !q.startWorker() {
+		q.watchForStall()
 	}
+}
+
+// startWorker reports false if the queue has all its workers. The caller holds the mutex.
+func (q *Queue) startWorker() bool {
+	if q.workerCount >= q.getWorkerLimit() {
+		return false
+	}
+	q.workerCount++
+	go q.runWorker()
+	return true
+}
+
+// Run calls run as a task of q, which must not be closed, and waits for its end.
+func (q *Queue) Run(run func()) {
+	done := make(chan struct{})
+	q.NewTask(func() {
+		defer close(done)
+		run()
+	}).Schedule()
+	<-done
 }
 
 // ScheduleAfter calls Schedule after delay. It replaces the previous call's timer.
@@ -104,19 +117,22 @@ func (t *Task) Close() {
 func (q *Queue) runWorker() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.pending) > 0 {
+	for len(q.pending) > 0 && q.workerCount <= q.getWorkerLimit() {
 		t := q.pending[0]
 		q.pending[0], q.pending = nil, q.pending[1:]
 		if t.isClosed {
 			continue
 		}
 		t.isScheduled, t.isRunning = false, true
+		stallNumber := q.stalls.recordStart()
 		q.mutex.Unlock()
 		t.run()
 		q.mutex.Lock()
+		q.stalls.recordEnd(stallNumber)
 		t.isRunning = false
 		if t.isScheduled && !q.isClosed {
 			q.pending = append(q.pending, t)
+			q.watchForStall()
 		}
 		q.runEnded.Broadcast()
 	}
