@@ -20,6 +20,7 @@ The stored objects are reused where their versions match, so the memory does not
 | Compete only while the watches are connected | It misses a slow one, and leaves the endpoints without heartbeats meanwhile. |
 | Answer requests from the old cache during the list | A certificate needs its pod's instance, and declaring that from an old cache is the bug. |
 
-**Cost.** A failover waits for one list of the pods instead of the 1 s of the replay. Heartbeats do not wait.
+**Cost.** A failover waits for one list of the pods instead of the 1 s of the replay. Heartbeats do not wait. In one run of `TestLoad` with 20,000 pods, paged lists and 4 cores for everything,
+the next certificate came 9.8 s after the leader was killed. It has not been measured with 50,000.
 
 **Tests.** `TestEndpointsFollowTheModelThroughFailoversAndFaults` fails in 4 of its 40 runs without the list. `TestSuccessorWithOutdatedWatchesWithdrawsNoEndpoint`.
