@@ -18,13 +18,14 @@ const maxRevocationInterval = 2 * time.Second
 
 var revokedName = schema.InstanceName{Service: "probe", Instance: "revoked"}
 
-// startRevocations records the issuance and revocation of certificates until stop is called.
+// startRevocations records the issuance and revocation of certificates until stop is called. That waits for the running
+// calls, since a cancelled revocation could commit without a record.
 func (r *runner) startRevocations(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
+	loopCtx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
 		calls, random := &recorder{client: r.observer, writer: r.writer}, rand.New(rand.NewPCG(r.options.Seed, 1))
-		for sleep(ctx, time.Duration(random.Int64N(int64(maxRevocationInterval)))) == nil {
+		for sleep(loopCtx, time.Duration(random.Int64N(int64(maxRevocationInterval)))) == nil {
 			r.recordRevocation(ctx, calls, random.IntN(2) == 0)
 			if len(r.agents) > 0 && random.IntN(3) == 0 {
 				r.revokeDeliveredCertificate(ctx, calls, drawElement(random, r.agents...), random)
