@@ -13,8 +13,8 @@ No rule for forgetting prevents the first: until the correction, the state's inp
 
 - A certificate is forgotten only when the age has passed its lifetime, and the time less the skew its `NotAfter`. Leases and tombstones still end by age. They hand such a certificate to pages
   of the instance and of the holder, whose expiry is postponed.
-- Each forgotten certificate goes to a ring of 1,024 pages of 64. A batch that sets the time back revokes those in the ring that its CRL's `thisUpdate` has not passed.
-- The ring records the latest `NotAfter` that it has overwritten. If a correction makes that unexpired, the state withdraws its CRL, and publishes none until the time passes that date or the admins replace the root.
+- Each forgotten certificate goes to a ring of 1,024 pages of 64. A batch that sets the time back or raises `max_clock_skew` revokes those in the ring that its CRL's `thisUpdate` has not passed.
+- The ring records the latest `NotAfter` that it has overwritten, at first the time of the raise to version 5, and no CRL starts before that. If a correction sets the time before it, the state withdraws its CRL, and publishes none until the time passes that date or the admins replace the root.
   `septet doctor` and the alert `SeptetRevocationListAgeing` report that. In a run of real processes with a ring of two entries, issuance and an agent's renewals continued, and `root replace` ended it.
 
 | Option, on paper | Why it lost |
@@ -25,7 +25,8 @@ No rule for forgetting prevents the first: until the correction, the state's inp
 | Keep leases until the time has passed too | An instance of a dead host would be held for as long as the clocks had been wrong. |
 | Keep everything for a fixed margin | The state grows with the margin, and a larger offset needs the fallback anyway. |
 | Replace the root automatically at an overflow | Only the admins change roots, and every outside trust store needs the new one. |
-| Restore whenever `thisUpdate` falls | A raise of `max_clock_skew` lowers it too, and would revoke, or withhold the CRL, for certificates that have really expired. |
+| Restore only when the time steps back | Built first. [A raise of the skew](bugs/authorization/skew-raise-returns-revoked.md) lets the clocks step back while the time does not. |
+| Withhold the CRL whenever its usual `thisUpdate` precedes what the ring has lost | Built first. A raise of the skew then stops the CRLs for certificates that have really expired. A later `thisUpdate` suffices. |
 
 ## Cost
 
@@ -33,4 +34,5 @@ No rule for forgetting prevents the first: until the correction, the state's inp
 - A million instances forget about 93 certificates a second, so the ring covers 12 minutes, and 10,000 instances 20 hours. A released certificate takes two places. Correcting a larger offset that has
   lasted for over a lifetime leaves the cluster without a CRL for the difference. Its last CRL is of no use then either, since that starts at the wrong time.
 - A correction can add 65,536 entries to the CRL, for at most the offset.
-- Certificates that were forgotten under state version 4 are not in the ring.
+- A raise of the skew adds the certificates that have expired within the difference to the CRL, for about that long.
+- The ring starts empty at the raise to version 5, so a correction to before that leaves no CRL until then. Version 4 forgot an unrevoked certificate by age alone, so a future one from then stays unrevocable.

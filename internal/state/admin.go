@@ -120,7 +120,9 @@ func (t *transaction) setParameters(parameters schema.Parameters) {
 	if next.RotatesRoots && parameters.CertificateLifetime < cluster.Parameters.CertificateLifetime {
 		t.editRoots().LongerLifetimeEnd = t.computeLastCertificateEnd()
 	}
+	previous := cluster.Parameters
 	cluster.Parameters = parameters
+	t.updateRingForParameters(&previous)
 }
 
 // checkRetention keeps the entry of every valid certificate. The current retention covers their lifetimes, and

@@ -11,7 +11,7 @@ import (
 
 // The state forgets a certificate once both the age and the time have passed it. If all clocks were ahead, their correction
 // makes it valid again. So a ring keeps the latest forgotten certificates, and a correction revokes those that are unexpired.
-// If the ring has lost such a one, no CRL can be complete, and none is published. See journal/clock-corrections.md.
+// A CRL starts after the end of every certificate that the ring has lost. See journal/clock-corrections.md.
 const (
 	forgottenPerPage   = 64
 	forgottenPageCount = 1024
@@ -38,17 +38,14 @@ type forgottenHead struct {
 	forgottenPage
 	// NextPage is the number of the page that this one overwrites when it is full.
 	NextPage uint32
-	// EvictedNotAfter is the latest NotAfter in the overwritten pages.
-	EvictedNotAfter schema.Timestamp
-	// WithheldUntil is 0, or the EvictedNotAfter that a correction has made unexpired. There is no CRL until the time passes it.
-	WithheldUntil schema.Timestamp
+	// MinThisUpdate is after the NotAfter of every forgotten certificate that the ring lacks.
+	MinThisUpdate schema.Timestamp
 }
 
 func (h *forgottenHead) Wire(c *wire.Codec) {
 	h.forgottenPage.Wire(c)
 	wire.Uint32(c, &h.NextPage)
-	h.EvictedNotAfter.Wire(c)
-	h.WithheldUntil.Wire(c)
+	h.MinThisUpdate.Wire(c)
 }
 
 func loadForgottenHead(records recordSource) *forgottenHead {
@@ -77,7 +74,7 @@ func (t *transaction) storeForgottenCertificates() {
 		key := kindForgottenPage.orderedKey(int64(head.NextPage))
 		overwritten, _ := loadRecord[forgottenPage](t.records, key)
 		for _, evicted := range overwritten.Certificates {
-			head.EvictedNotAfter = max(head.EvictedNotAfter, evicted.NotAfter)
+			head.MinThisUpdate = max(head.MinThisUpdate, evicted.NotAfter+toMilliseconds(time.Second))
 		}
 		t.storeRecord(key, &head.forgottenPage)
 		head.Certificates, head.NextPage = nil, (head.NextPage+1)%forgottenPageCount
@@ -86,30 +83,43 @@ func (t *transaction) storeForgottenCertificates() {
 	t.forgotten = nil
 }
 
-// undoEarlyExpiries revokes the forgotten certificates that are unexpired, if the batch has set the time back. It withdraws the
-// CRL, so that the batch either publishes another or has none.
+// undoEarlyExpiries acts if the batch has set the time back. It withdraws the CRL, so that the batch either publishes another or has none.
 func (t *transaction) undoEarlyExpiries() {
-	if !t.rules.SurvivesClockCorrections || t.seal.Time >= t.base.seal.Time {
-		return
+	if t.rules.SurvivesClockCorrections && t.seal.Time < t.base.seal.Time {
+		t.revokeForgottenCertificates()
+		t.withdrawPublication(t.getNextIndex())
 	}
+}
+
+// updateRingForParameters follows the replacement of the parameters previous.
+func (t *transaction) updateRingForParameters(previous *schema.Parameters) {
+	switch skew := t.cluster.Parameters.MaxClockSkew; {
+	case !t.cluster.getRules().SurvivesClockCorrections:
+	case !GetRules(previous.StateVersion).SurvivesClockCorrections: // The ring lacks what the earlier version has forgotten.
+		t.storeRecord(forgottenHeadKey, &forgottenHead{MinThisUpdate: truncateToSecond(t.seal.Time - toMilliseconds(min(skew, previous.MaxClockSkew)))})
+	case skew > previous.MaxClockSkew: // The clocks may now step back by that much more without a correction of the time.
+		t.revokeForgottenCertificates()
+	}
+}
+
+// revokeForgottenCertificates must follow each change that lowers the thisUpdate of the next CRL.
+func (t *transaction) revokeForgottenCertificates() {
+	t.storeForgottenCertificates()
+	thisUpdate := t.makeListIssuance().NotBefore
 	for number := range int64(forgottenPageCount) {
 		key := kindForgottenPage.orderedKey(number)
-		if page, _ := loadRecord[forgottenPage](t.records, key); t.revokeUnexpired(page) {
+		if page, _ := loadRecord[forgottenPage](t.records, key); t.revokeUnexpired(page, thisUpdate) {
 			t.storeRecord(key, page)
 		}
 	}
-	head := loadForgottenHead(t.records)
-	t.revokeUnexpired(&head.forgottenPage)
-	if head.EvictedNotAfter >= t.makeIssuance().NotBefore {
-		head.WithheldUntil = head.EvictedNotAfter
+	if head := loadForgottenHead(t.records); t.revokeUnexpired(&head.forgottenPage, thisUpdate) {
+		t.storeRecord(forgottenHeadKey, head)
 	}
-	t.storeRecord(forgottenHeadKey, head)
-	t.withdrawPublication(t.getNextIndex())
 }
 
 // revokeUnexpired moves the certificates that the next CRL must list from page to revocation records.
-func (t *transaction) revokeUnexpired(page *forgottenPage) (isChanged bool) {
-	count, thisUpdate := len(page.Certificates), t.makeIssuance().NotBefore
+func (t *transaction) revokeUnexpired(page *forgottenPage, thisUpdate schema.Timestamp) (isChanged bool) {
+	count := len(page.Certificates)
 	page.Certificates = slices.DeleteFunc(page.Certificates, func(certificate forgottenCertificate) bool {
 		if certificate.NotAfter >= thisUpdate {
 			t.revokeCertificate(issuedCertificate{Index: certificate.Index, NotAfter: certificate.NotAfter})
@@ -119,18 +129,11 @@ func (t *transaction) revokeUnexpired(page *forgottenPage) (isChanged bool) {
 	return len(page.Certificates) != count
 }
 
-// resumeRevocationLists reports whether a CRL of this batch would be complete, and then clears WithheldUntil.
-func (t *transaction) resumeRevocationLists() bool {
-	head := loadForgottenHead(t.records)
-	if head.WithheldUntil == 0 {
-		return true
-	}
-	if head.WithheldUntil >= t.makeIssuance().NotBefore {
-		return false
-	}
-	head.WithheldUntil = 0
-	t.storeRecord(forgottenHeadKey, head)
-	return true
+// makeListIssuance returns the validity period of a complete CRL of this batch. None is published if that starts after the batch's time.
+func (t *transaction) makeListIssuance() schema.Issuance {
+	issuance := t.makeIssuance()
+	issuance.NotBefore = max(issuance.NotBefore, loadForgottenHead(t.records).MinThisUpdate)
+	return issuance
 }
 
 // FindWithholdingEnd returns the time until which a correction of the clocks leaves the state without a CRL, or 0.
@@ -138,7 +141,10 @@ func (v *View) FindWithholdingEnd() schema.Timestamp {
 	if v.publication != nil || v.cluster.getRoots().isReplacing() {
 		return 0
 	}
-	return loadForgottenHead(v.records).WithheldUntil
+	if end := loadForgottenHead(v.records).MinThisUpdate; end > v.seal.Time {
+		return end
+	}
+	return 0
 }
 
 // ExplainMissingPublication says why Publication is nil.

@@ -37,6 +37,42 @@ func TestCorrectionRevokesTheCertificatesThatTheWrongTimeHadPassed(t *testing.T)
 	h.requireModelAgrees()
 }
 
+func (h *harness) signSkew(skew time.Duration) *schema.Request {
+	return h.signParameters(func(parameters *schema.Parameters) { parameters.MaxClockSkew = skew })
+}
+
+// After a raise of the skew, the log's time does not step back when the clocks do.
+func TestRaiseOfTheSkewBeforeACorrectionUndoesNoRevocation(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t, useSmallSkew, func(parameters *schema.Parameters) { parameters.CertificateLifetime = time.Hour })
+	issue := makeIssue("a", "")
+	issue.Lifetime = time.Minute
+	index := h.accept(h.sign("h1", issue), h.signAsAdmins(&schema.RevokeInstance{Name: issue.Name}))
+	h.advanceAge(2 * time.Minute)
+	later := h.accept(h.sign("h1", makeIssue("b", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("b")}))
+	h.requireRevoked(later)
+	h.accept(h.signSkew(5 * time.Minute))
+	h.stepClocks(-2 * time.Minute)
+	h.requireRevoked(index, later)
+	h.requireModelAgrees()
+}
+
+func TestNoListOmitsWhatStateVersion4HasForgotten(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t, useVersion4)
+	h.stepClocks(10 * time.Minute)
+	h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
+	h.advanceWithRenewals(3 * testLifetime)
+	h.accept(h.signParameters(useLatestVersion))
+	h.requireRevoked()
+	h.stepClocks(-3 * testLifetime)
+	if h.getView().Publication() != nil || h.getView().FindWithholdingEnd() == 0 {
+		t.Fatal("the state has a CRL that omits the revoked certificate, or does not report that it has none")
+	}
+	h.advanceWithRenewals(3 * testLifetime)
+	h.requireRevoked()
+}
+
 func TestFutureCertificateStaysRevocable(t *testing.T) {
 	t.Parallel()
 	for _, end := range []string{"renewal", "lapse", "release"} {
@@ -88,6 +124,8 @@ func TestRandomClockStepsUndoNoRevocation(t *testing.T) {
 				case step == 170 || step == 230:
 					h.execute(h.signAsAdmins(&schema.RevokeHost{Host: host}))
 					isCovered = func(c *certificate) bool { return c.host == host }
+				case step%25 == 24:
+					h.execute(h.signSkew(time.Duration(1+random.IntN(12)) * time.Second))
 				case choice == 0:
 					h.execute(h.signAsAdmins(&schema.RevokeInstance{Name: makeName(instance)}))
 					isCovered = func(c *certificate) bool { return c.instance == instance }
@@ -121,18 +159,38 @@ func TestRandomClockStepsUndoNoRevocation(t *testing.T) {
 	}
 }
 
-// overflowRing leaves more forgotten certificates than the ring holds, and then sets the clocks back by 10 minutes.
+// overflowRing leaves more forgotten certificates than the ring holds.
 func (h *harness) overflowRing() {
 	h.stepClocks(10 * time.Minute)
 	for first := 0; first <= forgottenPerPage*(forgottenPageCount+1); first += MaxBatchRequests {
 		h.machine.Execute(1, h.now, h.makeUnsignedIssues(first, MaxBatchRequests))
 	}
 	h.advanceUnreplayed(testLifetime + time.Second)
-	for h.countRecords(kindForgottenPage) < forgottenPageCount || loadForgottenHead(h.getView().records).EvictedNotAfter == 0 {
+	for h.countRecords(kindForgottenPage) < forgottenPageCount || loadForgottenHead(h.getView().records).MinThisUpdate == 0 {
 		h.machine.Execute(1, h.now, nil)
 	}
 	h.follower = h.restoreMachine()
-	h.stepClocks(-10 * time.Minute)
+}
+
+// With three slow clocks, the batch that raises the skew may itself set the time back.
+func TestRaiseOfTheSkewWithholdsNoListAfterTheRingHasOverflowed(t *testing.T) {
+	t.Parallel()
+	testutil.SkipIfShort(t, "it issues 73,000 certificates")
+	h := newServingHarness(t)
+	h.overflowRing()
+	h.accept(h.signParameters(func(parameters *schema.Parameters) { parameters.CertificateLifetime = time.Hour }))
+	rightTime := h.now
+	h.now -= toMilliseconds(5 * time.Minute)
+	h.accept(h.signSkew(10 * time.Minute))
+	h.now = rightTime
+	h.execute()
+	if h.getView().Publication() == nil {
+		t.Fatalf("the state has no CRL: %s", h.getView().ExplainMissingPublication())
+	}
+	list, minThisUpdate := h.getView().Publication().Lists[0].Entry, loadForgottenHead(h.getView().records).MinThisUpdate
+	if list.NotBefore < minThisUpdate || list.NotBefore > h.now {
+		t.Fatalf("thisUpdate is %d, expected %d to %d", list.NotBefore, minThisUpdate, h.now)
+	}
 }
 
 func TestNoIncompleteListIsPublishedAfterTheRingHasOverflowed(t *testing.T) {
@@ -143,6 +201,7 @@ func TestNoIncompleteListIsPublishedAfterTheRingHasOverflowed(t *testing.T) {
 			t.Parallel()
 			h := newServingHarness(t)
 			h.overflowRing()
+			h.stepClocks(-10 * time.Minute)
 			index := h.accept(h.sign("h2", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
 			h.follower = h.restoreMachine()
 			if h.getView().Publication() != nil || !strings.Contains(h.getView().ExplainMissingPublication(), "septet root replace") {

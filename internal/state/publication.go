@@ -85,13 +85,13 @@ func (v *View) deriveLatestPublication() (*Publication, error) {
 }
 
 // appendPublication first deletes the revocation records that have expired.
-func (t *transaction) appendPublication() {
-	revocations := &blockBuilder{records: t.records, age: t.seal.Age, time: t.makeIssuance().NotBefore}
+func (t *transaction) appendPublication(issuance schema.Issuance) {
+	revocations := &blockBuilder{records: t.records, age: t.seal.Age, time: issuance.NotBefore}
 	revocations.updateBlocks(cmp.Or(t.publication, new(Publication)).blocks, t.revokedIndexes)
 	for _, certificate := range revocations.deleted {
 		t.forgetCertificate(certificate)
 	}
-	publication, err := t.base.origin.derivePublication(t.getNextIndex(), t.makeIssuance(), t.cluster.getRoots(), revocations)
+	publication, err := t.base.origin.derivePublication(t.getNextIndex(), issuance, t.cluster.getRoots(), revocations)
 	if err != nil {
 		panic(fmt.Sprintf("state: encode a CRL with the time and index of a batch: %v", err))
 	}

@@ -184,10 +184,14 @@ func (t *transaction) revokeCertificate(certificate issuedCertificate) {
 // publishRevocationList appends a CRL entry if one is due. Revocation records change only in a
 // batch that does so or while there is no CRL, which is why the latest CRL can be derived from any later state.
 func (t *transaction) publishRevocationList() {
-	if t.cluster.Membership.Authority == nil || t.cluster.getRoots().isReplacing() || !t.isRevocationListDue() || !t.resumeRevocationLists() {
+	if t.cluster.Membership.Authority == nil || t.cluster.getRoots().isReplacing() || !t.isRevocationListDue() {
 		return
 	}
-	t.appendPublication()
+	issuance := t.makeListIssuance()
+	if issuance.NotBefore > t.seal.Time {
+		return
+	}
+	t.appendPublication(issuance)
 	if t.announcesRevocationLists() {
 		t.storeEndpoint(nametrie.MakeRevocationListEndpoint(t.publication.Index))
 	}
