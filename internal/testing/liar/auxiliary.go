@@ -21,6 +21,7 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"duplicate-requests": {summary: "answer each proposal with a logged request", onReceive: forMessage((*Liar).forwardDuplicate)},
 	"pad-batches":        {summary: "repeat a request in each proposal, until backups relay only its digest", onSend: (*Liar).padProposal},
 	"reserve-slots":      {summary: "claim votes in all slots, so that each new view starts with null batches", onSend: forMessage((*Liar).reserveSlots)},
+	"deny-pruning":       {summary: "announce a log without a pruned or missing entry", onSend: forMessage(denyPruning)},
 
 	"empty-batches":   {summary: "keep the pipeline full of empty batches", onTick: (*Liar).proposeEmptyBatches},
 	"refused-batches": {summary: "keep the pipeline full of batches with one refused request", onTick: (*Liar).proposeRefusedBatches},
@@ -132,4 +133,10 @@ func forBatch(modify func(l *Liar, batch *state.Batch, length int)) packetHook {
 		}
 		return false
 	}
+}
+
+func denyPruning(_ *Liar, _ *packet, announce *peermsg.Announce) bool {
+	isLie := announce.FirstIndex != 0 || announce.MissingEnd != 0
+	announce.FirstIndex, announce.MissingEnd = 0, 0
+	return isLie
 }
