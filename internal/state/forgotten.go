@@ -132,8 +132,8 @@ func (t *transaction) revokeUnexpired(page *forgottenPage, thisUpdate schema.Tim
 // makeListIssuance returns the validity period of a complete CRL of this batch. None is published if that starts after the batch's time.
 func (t *transaction) makeListIssuance() schema.Issuance {
 	issuance := t.makeIssuance()
-	issuance.NotBefore = max(issuance.NotBefore, loadForgottenHead(t.records).MinThisUpdate)
-	return issuance
+	delay := max(loadForgottenHead(t.records).MinThisUpdate-issuance.NotBefore, 0)
+	return schema.Issuance{NotBefore: issuance.NotBefore + delay, NotAfter: issuance.NotAfter + delay} // Hosts read certificate_lifetime from its length.
 }
 
 // FindWithholdingEnd returns the time until which a correction of the clocks leaves the state without a CRL, or 0.

@@ -191,6 +191,7 @@ func TestRaiseOfTheSkewWithholdsNoListAfterTheRingHasOverflowed(t *testing.T) {
 	if list.NotBefore < minThisUpdate || list.NotBefore > h.now {
 		t.Fatalf("thisUpdate is %d, expected %d to %d", list.NotBefore, minThisUpdate, h.now)
 	}
+	requireEqual(t, "the length of the CRL's validity", toDuration(list.NotAfter-list.NotBefore), time.Hour)
 }
 
 func TestNoIncompleteListIsPublishedAfterTheRingHasOverflowed(t *testing.T) {
