@@ -22,7 +22,6 @@ The parent first dropped the terminal's signals while its standard input was a t
 
 The first test sent `kill -INT` microseconds after a Ctrl-C, and failed in 3 of about 400 runs on overloaded cores: the two merged while pending, as standard signals may.
 
-A claim replaced the endpoint of `septet name register`, and removed it at the end. The agent now looks the instance up first, unless its ID is a generated one. That lookup has
-[every earlier commit](bugs/endpoints/claim-replaces-a-recent-endpoint.md), so the endpoint of the previous run never causes a refusal.
+A claim replaced the endpoint of `septet name register`, and removed it at the end. The cluster now [refuses such a claim](exclusive-claims.md).
 
-A restart of the agent needs no stored state. The agent releases what it has not declared 6 s after it adopts its predecessor's registrations, and callers claim again twice a second.
+A restart of the agent needs no stored state. The agent releases what it has not declared 6 s after it has opened its socket, and callers claim again twice a second.

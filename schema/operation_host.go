@@ -35,6 +35,9 @@ type Issue struct {
 	// LimitsBackdating moves NotBefore to at most LimitedBackdating before the seal's time, for a consumer that refuses an
 	// earlier one. The certificate may then not yet be valid on a clock that is further behind. It needs state version 5.
 	LimitsBackdating bool `json:",omitempty"`
+	// IsExclusive has the request refused if a command has set the instance's endpoint, or another live process has registered
+	// the instance, unless Incarnation has registered it with Address already. It needs state version 5.
+	IsExclusive bool `json:",omitempty"`
 }
 
 // LimitedBackdating is the bound of Issue.LimitsBackdating.
@@ -48,6 +51,7 @@ func (o *Issue) Wire(c *Codec) {
 	c.Marker(&o.UsesRSA, "\xfc")
 	wire.MarkedList(c, &o.ExtraNames, "\xfb", func() { wire.Strings(c, &o.ExtraNames, MaxExtraNames, MaxDNSNameLength) })
 	c.Marker(&o.LimitsBackdating, "\xfa")
+	c.Marker(&o.IsExclusive, "\xf9")
 	codeNameAndOptions(c, &o.Name, &o.Options)
 	c.String(&o.Address, MaxAddressLength)
 	c.Bytes(&o.PublicKeyInfo, MaxPublicKeyInfoLength)

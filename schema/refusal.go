@@ -64,6 +64,18 @@ func Refuse(code RefusalCode, format string, arguments ...any) *Refusal {
 	return &Refusal{Code: code, Reason: reason[:min(len(reason), maxReasonLength)]}
 }
 
+const heldInstanceFormat = "instance %s belongs to "
+
+// RefuseHeldInstance returns the Conflict for an instance of another holder, whom format describes.
+func RefuseHeldInstance(name InstanceName, format string, arguments ...any) *Refusal {
+	return Refuse(Conflict, heldInstanceFormat+"%s", name, fmt.Sprintf(format, arguments...))
+}
+
+// IsHeldInstanceReason reports whether reason is that of a result of RefuseHeldInstance for name.
+func IsHeldInstanceReason(reason string, name InstanceName) bool {
+	return strings.HasPrefix(reason, fmt.Sprintf(heldInstanceFormat, name))
+}
+
 // Error returns the code and the reason. A lying replica chooses the reason, so characters that
 // are not printable are replaced.
 func (r *Refusal) Error() string {

@@ -138,6 +138,7 @@ func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) erro
 	if err := a.openConsulRegistry(ctx); err != nil {
 		return err
 	}
+	a.client.SetAwaitsClaims(a.host.Agent.APISocket != "")
 	components := []component{
 		a.serveStatus, a.serveWorkloadAPI, a.serveClaimsAfterRules, a.serveConsul, a.serveACME, a.serveOIDC, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials,
 	}

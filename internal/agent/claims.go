@@ -26,6 +26,8 @@ const (
 	claimsPerSecond, claimBurst = 20, 250
 	// predecessorTimeout is how long a claim waits for the end of another of the same instance, whose process may just have exited.
 	predecessorTimeout = time.Second
+	// reclaimTimeout is how long after the socket opens the agent keeps the instances of its predecessor for their callers.
+	reclaimTimeout = 6 * time.Second
 )
 
 // A claimRule is a config.ClaimRule with numeric IDs.
@@ -58,12 +60,19 @@ func checkClaimRules(rules []config.ClaimRule) error {
 // A claim is one caller's hold on an instance.
 type claim struct {
 	caller     unixsocket.Caller
+	name       schema.InstanceName
 	extraNames []string
+	// isInherited says that the previous agent has held the instance.
+	isInherited bool
+	// expiries has, for each certificate, until when it counts toward the host's allowance once it is released.
+	expiries map[int64]time.Time
 	// ctx ends with the connection, or when the rules no longer allow the claim.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// ended is closed when the instance has left the registry.
-	ended chan struct{}
+	// ended is closed when the instance has left the registry, and released when the host no longer holds it for this claim.
+	ended, released chan struct{}
+	// isReleased is set when released is closed. The mutex of the claimSet guards it.
+	isReleased bool
 	// workloads holds only this instance, so it never becomes the default SVID of the user's other processes.
 	workloads workloadapi.Index
 }
@@ -77,9 +86,15 @@ type claimSet struct {
 	users map[int]*claimant
 }
 
+// A claimant is what one user takes from the host's grant.
 type claimant struct {
 	claimCount int
-	limiter    *rate.Limiter
+	// releasing has the ended claims whose instances the host still holds. The end of each closes and replaces releaseCommitted.
+	releasing        map[schema.InstanceName]*claim
+	releaseCommitted chan struct{}
+	// expiries holds, in ascending order, those of the ended claims.
+	expiries []time.Time
+	limiter  *rate.Limiter
 }
 
 // setRules ends the claims that rules do not allow.
@@ -104,6 +119,13 @@ func (s *claimSet) hasRule(caller unixsocket.Caller) bool {
 	return slices.ContainsFunc(s.rules, func(rule claimRule) bool { return rule.selectsCaller(caller) })
 }
 
+func (s *claimSet) checkRules(held *claim) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err := s.findLimit(held.caller, held.name.Service, held.extraNames)
+	return err
+}
+
 // findLimit returns the highest MaxInstances of the rules that allow the claim. The caller holds the mutex.
 func (s *claimSet) findLimit(caller unixsocket.Caller, service string, extraNames []string) (limit int, err error) {
 	for _, rule := range s.rules {
@@ -124,50 +146,66 @@ func refuseClaim(status int, format string, arguments ...any) error {
 	return &claimapi.StatusError{Status: status, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// add returns a claim that lasts until ctx is done, once the user's rate allows it. The caller must then call remove.
-func (s *claimSet) add(ctx context.Context, caller unixsocket.Caller, name schema.InstanceName, extraNames []string) (*claim, error) {
-	if predecessor := s.find(name); predecessor != nil {
+// add makes held a claim that lasts until ctx is done, once the user's rate allows it. The caller must then call remove.
+func (s *claimSet) add(ctx context.Context, held *claim) error {
+	if predecessor := s.find(held.name); predecessor != nil {
 		select {
 		case <-predecessor.ended:
 		case <-time.After(predecessorTimeout):
 		}
 	}
-	added, limiter, err := s.insert(ctx, caller, name, extraNames)
-	if err != nil {
-		return nil, err
+	timeout := time.After(claimapi.ReleaseTimeout)
+	limiter, releaseCommitted, err := s.insert(ctx, held)
+	for releaseCommitted != nil {
+		select {
+		case <-releaseCommitted:
+			limiter, releaseCommitted, err = s.insert(ctx, held)
+		case <-timeout:
+			return err
+		}
 	}
-	if err := limiter.Wait(added.ctx); err != nil {
-		s.remove(name)
-		return nil, err
+	if err != nil || held.isInherited { // The reconciler would release an inherited instance during the wait.
+		return err
 	}
-	return added, nil
+	if err := limiter.Wait(held.ctx); err != nil {
+		s.remove(held, false)
+		return err
+	}
+	return nil
 }
 
-func (s *claimSet) insert(ctx context.Context, caller unixsocket.Caller, name schema.InstanceName, extraNames []string) (*claim, *rate.Limiter, error) {
+// insert returns a channel with its error if the end of a pending release would lift that.
+func (s *claimSet) insert(ctx context.Context, held *claim) (_ *rate.Limiter, releaseCommitted <-chan struct{}, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	limit, err := s.findLimit(caller, name.Service, extraNames)
+	name, userID := held.name, held.caller.UserID
+	limit, err := s.findLimit(held.caller, name.Service, held.extraNames)
 	if err != nil {
 		return nil, nil, err
 	}
 	if s.claims == nil {
 		s.claims, s.users = map[schema.InstanceName]*claim{}, map[int]*claimant{}
 	}
-	if s.users[caller.UserID] == nil {
-		s.users[caller.UserID] = &claimant{limiter: rate.NewLimiter(claimsPerSecond, claimBurst)}
+	if s.users[userID] == nil {
+		s.users[userID] = &claimant{
+			releasing: map[schema.InstanceName]*claim{}, releaseCommitted: make(chan struct{}), limiter: rate.NewLimiter(claimsPerSecond, claimBurst),
+		}
 	}
-	user := s.users[caller.UserID]
+	user := s.users[userID]
 	switch {
 	case s.claims[name] != nil:
 		return nil, nil, refuseClaim(http.StatusConflict, "a process of %s holds instance %s", s.claims[name].caller, name)
 	case user.claimCount >= limit:
-		return nil, nil, refuseClaim(http.StatusTooManyRequests, "user ID %d holds %d instances, and claim.max_instances is %d", caller.UserID, user.claimCount, limit)
+		return nil, nil, refuseClaim(http.StatusTooManyRequests, "user ID %d holds %d instances, and claim.max_instances is %d", userID, user.claimCount, limit)
+	case user.claimCount+len(user.releasing) >= limit && user.releasing[name] == nil:
+		return nil, user.releaseCommitted, refuseClaim(http.StatusTooManyRequests,
+			"user ID %d holds %d instances, %d more await their release, and claim.max_instances is %d", userID, user.claimCount, len(user.releasing), limit)
 	}
-	added := &claim{caller: caller, extraNames: extraNames, ended: make(chan struct{})}
-	added.ctx, added.cancel = context.WithCancelCause(ctx)
-	s.claims[name] = added
+	held.ended, held.released, held.expiries = make(chan struct{}), make(chan struct{}), map[int64]time.Time{}
+	held.ctx, held.cancel = context.WithCancelCause(ctx)
+	s.claims[name] = held
 	user.claimCount++
-	return added, user.limiter, nil
+	return user.limiter, nil, nil
 }
 
 // find returns nil if name is not claimed.
@@ -177,12 +215,30 @@ func (s *claimSet) find(name schema.InstanceName) *claim {
 	return s.claims[name]
 }
 
-func (s *claimSet) remove(name schema.InstanceName) {
+// remove ends held. If isReleasing, its instance counts toward the user's limit until finishRelease.
+func (s *claimSet) remove(held *claim, isReleasing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	removed := s.claims[name]
-	delete(s.claims, name)
-	s.users[removed.caller.UserID].claimCount--
-	removed.cancel(nil)
-	close(removed.ended)
+	user := s.users[held.caller.UserID]
+	delete(s.claims, held.name)
+	user.claimCount--
+	user.addExpiries(held.expiries)
+	if isReleasing && !held.isReleased {
+		user.releasing[held.name] = held
+	}
+	held.cancel(nil)
+	close(held.ended)
+}
+
+// finishRelease may precede remove.
+func (s *claimSet) finishRelease(held *claim) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	held.isReleased = true
+	close(held.released)
+	if user := s.users[held.caller.UserID]; user.releasing[held.name] == held {
+		delete(user.releasing, held.name)
+		close(user.releaseCommitted)
+		user.releaseCommitted = make(chan struct{})
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/lomafreight/septet/internal/agent/workloadapi"
 	"github.com/lomafreight/septet/internal/base/textfile"
 	"github.com/lomafreight/septet/internal/config"
+	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/schema"
 )
@@ -36,7 +37,8 @@ type callerKey struct{}
 // A claimServer serves package claimapi until lifetime, which is that of the agent, is done.
 type claimServer struct {
 	*agent
-	lifetime context.Context
+	lifetime  context.Context
+	allowance allowanceCache
 }
 
 // serveClaims is the component that gives instances to the processes that the [[claim]] rules allow.
@@ -54,8 +56,13 @@ func (a *agent) serveClaims(ctx context.Context) error {
 		},
 	}
 	defer server.Close()
+	startReclaimTimeout := sync.OnceFunc(func() { time.AfterFunc(reclaimTimeout, func() { a.client.SetAwaitsClaims(false) }) })
 	return a.maintainSocket(ctx, "agent.api_socket", &a.apiSocketProblem, unixsocket.Config{
-		Path: a.host.Agent.APISocket, IsKnown: a.claims.hasRule, MaxConnectionsPerUser: maxAPIConnectionsPerUser, Serve: server.Serve,
+		Path: a.host.Agent.APISocket, IsKnown: a.claims.hasRule, MaxConnectionsPerUser: maxAPIConnectionsPerUser,
+		Serve: func(listener net.Listener) error {
+			startReclaimTimeout()
+			return server.Serve(listener)
+		},
 	})
 }
 
@@ -113,15 +120,42 @@ func (s *claimServer) handleClaim(response http.ResponseWriter, request *http.Re
 	}
 	controller := http.NewResponseController(response)
 	_ = controller.SetReadDeadline(time.Time{}) // It fails only if the caller has disconnected.
-	held, err := s.claims.add(request.Context(), getCaller(request), service.InstanceName(), service.ExtraNames)
-	if err == nil {
-		// A caller that does not read must not keep an instance that it has lost.
-		stop := context.AfterFunc(held.ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(time.Second)) })
-		err = s.holdInstance(held, service, settings.OmitCRL, output)
-		stop()
-		s.claims.remove(service.InstanceName())
+	held := &claim{caller: getCaller(request), name: service.InstanceName(), extraNames: service.ExtraNames}
+	if err := s.admitClaim(request.Context(), held); err != nil {
+		output.sendError(err)
+		return
+	}
+	// A caller that does not read must not keep an instance that it has lost.
+	stop := context.AfterFunc(held.ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(time.Second)) })
+	err = s.holdInstance(held, service, settings.OmitCRL, output)
+	stop()
+	s.client.AwaitRelease(held.name, func() { s.claims.finishRelease(held) })
+	s.claims.remove(held, true)
+	if request.Context().Err() != nil { // A caller that has only shut down its output awaits the end of the response.
+		select {
+		case <-held.released:
+		case <-time.After(claimapi.ReleaseTimeout):
+		case <-s.lifetime.Done():
+		}
 	}
 	output.sendError(err)
+}
+
+// admitClaim adds held to the claims, unless a rule or a limit forbids that.
+func (s *claimServer) admitClaim(ctx context.Context, held *claim) (err error) {
+	if err := s.claims.checkRules(held); err != nil { // This refusal needs no quorum.
+		return err
+	}
+	if held.isInherited, err = s.client.CheckInherited(ctx, held.name); err != nil {
+		return err
+	}
+	if !held.isInherited {
+		getAllowance := func() (int64, error) { return s.allowance.getAllowance(ctx, s.client) }
+		if err := s.claims.checkAllowance(held.caller.UserID, time.Now(), getAllowance); err != nil {
+			return err
+		}
+	}
+	return s.claims.add(ctx, held)
 }
 
 // decodeClaimRequest reads all of body, after which the server notices the end of the connection.
@@ -175,7 +209,11 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 	held.workloads.Update([]workloadapi.Instance{{
 		Name: name, UserID: workloadapi.AnyID, GroupID: workloadapi.AnyID, OmitsRevocationList: omitsCRL, GetState: i.getWorkloadState,
 	}}, nil)
-	if _, err := i.identity.WaitForCredential(held.ctx); err != nil {
+	// A command that has outlasted a restart keeps its name while its next certificate waits for the host's allowance.
+	if _, err := i.identity.WaitForCredential(held.ctx); err != nil && (!held.isInherited || !peers.IsRejected(err, schema.QuotaExceeded)) {
+		if rejected := submit.FindRejection(err); rejected != nil && schema.IsHeldInstanceReason(rejected.Refusal.Reason, name) {
+			return refuseClaim(http.StatusConflict, "%v", err)
+		}
 		return err
 	}
 	for held.ctx.Err() == nil {
@@ -184,6 +222,7 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 			return replacedErr
 		}
 		if state.Credential != nil {
+			held.recordCertificate(state.Credential.Leaf, time.Now())
 			if err := s.sendState(held, state, output); err != nil {
 				return err
 			}
@@ -196,7 +235,7 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 	return context.Cause(held.ctx)
 }
 
-// checkForeignEndpoint refuses an instance that a command or another process has registered, whose endpoint the claim would replace.
+// checkForeignEndpoint refuses, under state version 4, an instance whose endpoint the claim would replace.
 func (s *claimServer) checkForeignEndpoint(ctx context.Context, name schema.InstanceName) error {
 	if claimapi.IsGeneratedID(name.Instance) {
 		return nil

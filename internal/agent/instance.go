@@ -151,7 +151,11 @@ func (i *instance) start(ctx context.Context, predecessor *instance) {
 		i.agent.client.FollowRSALists()
 	}
 	settings.Stored = i.restoreCredential(ctx, predecessor)
-	i.identity, i.startErr = i.agent.client.NewIdentity(settings)
+	if i.source == claimSource {
+		i.identity, i.startErr = i.agent.client.NewExclusiveIdentity(settings)
+	} else {
+		i.identity, i.startErr = i.agent.client.NewIdentity(settings)
+	}
 	i.updateSnapshot(func(current *snapshot) {
 		switch {
 		case i.startErr != nil:

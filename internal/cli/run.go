@@ -62,7 +62,7 @@ func newRunCommand() *cobra.Command {
 			if _, err := exec.LookPath(arguments[1]); err != nil {
 				return classifyRunError(err)
 			}
-			settings.Command, settings.Warnings = exec.Command(arguments[1], arguments[2:]...), command.ErrOrStderr()
+			settings.Command, settings.Warnings = exec.Command(arguments[1], arguments[2:]...), new(logFlags).queueStandardError(command)
 			settings.Command.Stdin, settings.Command.Stdout, settings.Command.Stderr = os.Stdin, os.Stdout, os.Stderr
 			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout,
 				&exitError{exitUnavailable, fmt.Errorf("timed out after %v; `septet status` shows whether the cluster has a quorum", timeout)})

@@ -23,9 +23,12 @@ const (
 	maxExpiryCounts = 255
 )
 
-func computeAllowance(grant *parsedGrant) int64 {
-	return min(max(allowancePerInstance*int64(grant.MaxInstances), minAllowance), maxAllowance)
+// ComputeAllowance returns the allowance of a host whose grant has maxInstances.
+func ComputeAllowance(maxInstances uint32) int64 {
+	return min(max(allowancePerInstance*int64(maxInstances), minAllowance), maxAllowance)
 }
+
+func computeAllowance(grant *parsedGrant) int64 { return ComputeAllowance(grant.MaxInstances) }
 
 // An expiryCount is the number of a host's charged certificates that have expired by the log age End, and not by the previous one.
 type expiryCount struct {

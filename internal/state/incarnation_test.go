@@ -326,7 +326,7 @@ func TestProcessDoesNotRemoveACommandsEndpointThatHasReplacedItsOwn(t *testing.T
 	h.accept(agent.signRelease("a"))
 	h.requireAddresses("web-shop", "10.0.0.1:2", otherAddress)
 	h.accept(agent.signIssue("a", ""))
-	h.accept(agent.signDeregister("a"))
+	h.accept(h.sign("h1", &schema.Deregister{Name: makeName("a"), Incarnation: agent.id, KeepsInstance: true}))
 	h.requireAddresses("web-shop", otherAddress)
 }
 
@@ -338,6 +338,19 @@ func TestReleaseOfARegistrationWithoutAnAddressKeepsACommandsEndpoint(t *testing
 		h.accept(agent.signIssue("a", ""), h.sign("h2", &schema.Register{Name: makeName("other"), Address: otherAddress}))
 		h.accept(h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1"}))
 		h.accept(agent.signRelease("a"))
+		h.requireAddresses("web-shop", expectedAddresses...)
+		h.requireModelAgrees()
+	}
+}
+
+func TestDeregisterOfARegistrationWithoutAnAddressKeepsACommandsEndpoint(t *testing.T) {
+	t.Parallel()
+	for version, expectedAddresses := range map[uint16][]string{4: nil, 5: {"10.0.0.1:1"}} {
+		h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.StateVersion = version })
+		agent := h.startProcess("h1", "agent")
+		h.accept(agent.signIssue("a", ""))
+		h.accept(h.sign("h1", &schema.Register{Name: makeName("a"), Address: "10.0.0.1:1"}))
+		h.accept(agent.signDeregister("a"))
 		h.requireAddresses("web-shop", expectedAddresses...)
 		h.requireModelAgrees()
 	}

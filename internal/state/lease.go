@@ -92,6 +92,9 @@ func (t *transaction) checkLease(r *leaseRequest) *schema.Refusal {
 	if isIssue {
 		refusal = cmp.Or(refusal, t.checkTerms(issue, host, grant), t.checkIssuerChoice(r, issue), checkMaxLifetime(grant.name, &grant.Grant, t.computeMinLifetime()))
 	}
+	if isIssue && issue.IsExclusive && refusal == nil {
+		refusal = t.checkExclusiveIssue(r)
+	}
 	if r.incarnation != nil && exceedsUnchargedRegistrations(target, r.incarnation) {
 		refusal = cmp.Or(refusal, t.chargeAllowance(host, grant, target, t.seal.Age+t.cluster.Parameters.CertificateLifetime))
 	} else if isIssue && t.exceedsUnchargedCertificates(target) {

@@ -45,6 +45,6 @@ func (t *transaction) refuseHeldInstance(target *instance) *schema.Refusal {
 	if t.rules.HasIncarnations {
 		move = ", or until the cluster has marked every process of that host down"
 	}
-	return schema.Refuse(schema.Conflict, "instance %s belongs to host %s for another %v unless that renews it%s: an operator can free it now with `septet instance release %s --instance %s`",
-		target.Name, target.Host, max(target.LeaseEnd-t.seal.Age, 0).Round(time.Second), move, target.Name.Service, target.Name.Instance)
+	return schema.RefuseHeldInstance(target.Name, "host %s for another %v unless that renews it%s: an operator can free it now with `septet instance release %s --instance %s`",
+		target.Host, max(target.LeaseEnd-t.seal.Age, 0).Round(time.Second), move, target.Name.Service, target.Name.Instance)
 }

@@ -57,6 +57,11 @@ func (i *instance) hasForeignEndpoint(incarnation *registry.Incarnation) bool {
 	return i.hasCommandEndpoint() && i.findRegistration(incarnation) < 0
 }
 
+// keepsCommandEndpoint reports whether target has a command's endpoint that remains when incarnation gives up the instance.
+func (t *transaction) keepsCommandEndpoint(target *instance, incarnation *registry.Incarnation) bool {
+	return target.hasForeignEndpoint(incarnation) || t.rules.ReleaseKeepsCommandEndpoint && target.hasCommandEndpoint()
+}
+
 // findRegistration returns the position in Registrations of that of incarnation, or -1.
 func (i *instance) findRegistration(incarnation *registry.Incarnation) int {
 	return slices.IndexFunc(i.Registrations.listElements(), func(lease registrationLease) bool { return lease.Index == incarnation.Index })
@@ -164,7 +169,7 @@ func (t *transaction) extendRegistration(r *leaseRequest, endAge time.Duration) 
 // withdrawRegistration clears the address that incarnation has registered. Only another live incarnation's endpoint remains,
 // and a foreign one unless the process keeps the instance.
 func (t *transaction) withdrawRegistration(target *instance, owner *host, incarnation *registry.Incarnation, keepsInstance bool) {
-	leases, isForeign := slices.Clone(target.Registrations.listElements()), !keepsInstance && target.hasForeignEndpoint(incarnation)
+	leases, isForeign := slices.Clone(target.Registrations.listElements()), !keepsInstance && t.keepsCommandEndpoint(target, incarnation)
 	if position := target.findRegistration(incarnation); position >= 0 && leases[position].hasAddress() {
 		t.storeRegistration(target, &leases[position], "", nil)
 	} else {

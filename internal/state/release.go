@@ -22,8 +22,7 @@ func (t *transaction) planRelease(request *VerifiedRequest, target *instance, id
 	if refusal != nil || r.host == nil {
 		return func() { t.releaseLease(request, target) }, refusal
 	}
-	keepsLease := r.incarnation != nil && (target.hasForeignEndpoint(r.incarnation) || t.hasRegistration(target, registry.Live, r.incarnation) ||
-		t.rules.ReleaseKeepsCommandEndpoint && target.hasCommandEndpoint())
+	keepsLease := r.incarnation != nil && (t.keepsCommandEndpoint(target, r.incarnation) || t.hasRegistration(target, registry.Live, r.incarnation))
 	if !keepsLease {
 		refusal = t.chargeReleasedCertificates(r.host, r.grant, target)
 	}

@@ -142,8 +142,11 @@ type Rules struct {
 
 	// State version 5: endpoints and claims.
 
-	// The Release of a process keeps a command's endpoint also if that process has a registration without an address.
+	// The Release of a process, and its Deregister without KeepsInstance, keep a command's endpoint also if that process
+	// has a registration without an address.
 	ReleaseKeepsCommandEndpoint bool `since:"5"`
+	// An Issue may set IsExclusive.
+	HasExclusiveIssues bool `since:"5"`
 
 	// State version 5: services and their hosts.
 

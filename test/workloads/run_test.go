@@ -126,6 +126,10 @@ func testRunPassesOnUncommonSignals(t *testing.T, cluster *harness.Cluster) {
 
 func testRunSurvivesARestartOfTheAgent(t *testing.T, cluster *harness.Cluster) {
 	h := startClaimHost(t, cluster, "run-restart", "")
+	h.runScript("mkfifo stderr").Expect(0)
+	reader := h.startScript("reader", "exec cat stderr")
+	unread := h.startJob("unread", "report-unread 2>stderr")
+	reader.Kill()
 	kept, killed := h.startJob("kept", "report-kept --instance k --address 10.1.0.3:80"), h.startJob("killed", "report-killed --address 10.1.0.4:80")
 	waitForAddresses(t, "report-killed.svc", "10.1.0.4")
 	harness.Check(t, h.agent.Stop())
@@ -134,6 +138,7 @@ func testRunSurvivesARestartOfTheAgent(t *testing.T, cluster *harness.Cluster) {
 	h.startReadyAgent()
 	kept.waitForRenewal(t)
 	kept.requireSVID(t, "/svc/report-kept")
+	unread.waitForRenewal(t)
 	waitForAddresses(t, "report-killed.svc")
 	waitForAddresses(t, "report-kept.svc", "10.1.0.3")
 	search := h.runScript("septet audit --once --log "+cluster.LogURL(1)+"; septet log search report-kept --all").Expect(0, "Issue")

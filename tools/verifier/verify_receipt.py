@@ -438,6 +438,7 @@ def skip_issue(reader: Reader) -> None:
     if reader.read_marker(b"\xfb"):  # extra_names
         reader.read_list(16, lambda name: name.read_bytes(253))
     reader.read_marker(b"\xfa")  # limits_backdating
+    reader.read_marker(b"\xf9")  # is_exclusive
     if reader.read_marker(b"\x01\x2b\x00"):  # EndpointOptions
         if reader.read_marker(b"\xff"):  # sender
             reader.read_fixed(8)

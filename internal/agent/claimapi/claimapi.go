@@ -23,6 +23,8 @@ const (
 	WorkloadAPIPath = ClaimsPath + "/{service}/{instance}/workload-api"
 	// WorkloadAPIProtocol is the value of the header Upgrade.
 	WorkloadAPIProtocol = "spiffe-workload-api"
+	// ReleaseTimeout bounds the wait for the release of an instance whose caller has ended its side of the connection.
+	ReleaseTimeout = 3 * time.Second
 )
 
 var randomIDPattern = regexp.MustCompile(`^run-[a-z2-7]{16}$`)

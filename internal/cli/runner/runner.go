@@ -1,7 +1,7 @@
 // Package runner runs a command with an instance that it claims from the local agent.
 //
 // Invariants: the command starts only with a valid certificate, and only its user can read the files. It keeps
-// the last ones while the agent is absent. The claim ends with the command, or with this process.
+// the last ones while the agent is absent or a write fails. The claim ends only with the command, or with this process.
 package runner
 
 import (
@@ -29,9 +29,6 @@ const (
 	SocketVariable      = "SPIFFE_ENDPOINT_SOCKET"
 )
 
-// claimRetryInterval is well within the time for which a restarted agent keeps an endpoint that nobody has claimed.
-const claimRetryInterval = 500 * time.Millisecond
-
 // Config configures Run.
 type Config struct {
 	AgentSocket string
@@ -39,7 +36,7 @@ type Config struct {
 	Request claimapi.Request
 	// Command has no environment yet.
 	Command *exec.Cmd
-	// Warnings gets the loss and the return of the claim.
+	// Warnings gets the start and the end of each failure to renew the files. It must not block, and is used concurrently.
 	Warnings io.Writer
 }
 
@@ -65,68 +62,21 @@ func Run(ctx context.Context, settings Config) (exitCode int, err error) {
 	lifetime, endClaim := context.WithCancel(context.WithoutCancel(ctx))
 	defer endClaim()
 
-	h := &holder{Config: settings, client: claimapi.NewClient(settings.AgentSocket), files: map[string][]byte{}, firstResult: make(chan error, 1)}
-	h.writeFiles = agent.NewFileWriter(schema.InstanceName{Service: h.Request.Service, Instance: h.Request.Instance}, credentialsPath)
+	h := newHolder(settings, agent.NewFileWriter(schema.InstanceName{Service: settings.Request.Service, Instance: settings.Request.Instance}, credentialsPath))
 	tasks.Go(func() { h.holdClaim(lifetime) })
+	tasks.Go(func() { h.maintainFiles(lifetime) })
 	tasks.Go(func() { h.forwardConnections(lifetime, listener) })
 	tasks.Go(directory.removeAbandonedSiblings)
 	select {
 	case err = <-h.firstResult:
 	case <-ctx.Done():
-		err = fmt.Errorf("wait for the first certificate: %w", context.Cause(ctx))
+		err = fmt.Errorf("wait for the first certificate: %w", errors.Join(context.Cause(ctx), h.getClaimError()))
 	}
 	if err != nil {
 		return 0, err
 	}
 	h.Command.Env = append(os.Environ(), CredentialsVariable+"="+credentialsPath, InstanceVariable+"="+h.Request.Instance, SocketVariable+"=unix://"+socketPath)
 	return runCommand(ctx, h.Command)
-}
-
-// A holder keeps the claim of one command.
-type holder struct {
-	Config
-	client     *claimapi.Client
-	writeFiles func(map[string][]byte) error
-	// files is empty until the first write.
-	files map[string][]byte
-	// firstResult gets nil after the first write, or the error that has prevented it.
-	firstResult chan error
-}
-
-// holdClaim claims the instance again after each loss, until ctx is done or the first attempt fails.
-func (h *holder) holdClaim(ctx context.Context) {
-	var hasStarted bool
-	var warning string
-	for {
-		err := h.client.Claim(ctx, &h.Request, func(changed map[string]string) error {
-			for name, content := range changed {
-				h.files[name] = []byte(content)
-			}
-			if err := h.writeFiles(h.files); err != nil {
-				return err
-			}
-			if !hasStarted {
-				h.firstResult <- nil
-			} else if warning != "" {
-				fmt.Fprintln(h.Warnings, "septet: the agent renews the certificate again")
-			}
-			hasStarted, warning = true, ""
-			return nil
-		})
-		if !hasStarted {
-			h.firstResult <- err
-			return
-		}
-		if _, isRefusal := errors.AsType[*claimapi.StatusError](err); ctx.Err() == nil && (warning == "" || isRefusal && warning != err.Error()) {
-			warning = err.Error()
-			fmt.Fprintf(h.Warnings, "septet: the certificate and the name are not being renewed; retrying: %s\n", warning)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(claimRetryInterval):
-		}
-	}
 }
 
 // forwardConnections passes each connection of listener to the agent, which serves the Workload API on it.

@@ -43,6 +43,17 @@ type Identity struct {
 
 // NewIdentity starts an Identity in the background.
 func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
+	return c.newIdentity(config, false)
+}
+
+// NewExclusiveIdentity is NewIdentity without a stored credential. From state version 5 on, the cluster refuses
+// its first certificate while a command or another process has registered the instance.
+func (c *Client) NewExclusiveIdentity(config IdentityConfig) (*Identity, error) {
+	config.Stored = nil
+	return c.newIdentity(config, true)
+}
+
+func (c *Client) newIdentity(config IdentityConfig, isExclusive bool) (*Identity, error) {
 	if c.getHostKey() == nil {
 		return nil, ErrNoHostKey
 	}
@@ -69,7 +80,11 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 		settings.OnIssue = i.startOnIssue
 	}
 	if c.RunOnLoop(func() {
-		if i.core = c.core.NewIdentity(settings, options); config.Address != "" {
+		i.core = c.core.NewIdentity(settings, options)
+		if isExclusive {
+			c.core.Endpoints.RequireExclusiveIssue(config.Name)
+		}
+		if config.Address != "" {
 			i.core.SetAddress(config.Address, false)
 		}
 	}) != nil {

@@ -18,6 +18,21 @@ func NewSuccessor(config Config, process string) (*Client, error) {
 // MarkInstancesComplete says that each instance of the process has an Identity. Any other that its predecessor has held is released.
 func (c *Client) MarkInstancesComplete() { c.Post(c.core.Endpoints.MarkComplete) }
 
+// SetAwaitsClaims says whether instances of the predecessor may still be declared after MarkInstancesComplete.
+func (c *Client) SetAwaitsClaims(awaitsClaims bool) {
+	c.Post(func() { c.core.Endpoints.SetAwaitsClaims(awaitsClaims) })
+}
+
+// CheckInherited reports whether the predecessor has left name, and this process has not declared it. It waits for the listing.
+func (c *Client) CheckInherited(ctx context.Context, name schema.InstanceName) (bool, error) {
+	return Await(ctx, c, func(scope *sched.Scope, done func(bool, error)) { c.core.Endpoints.CheckInherited(scope, name, done) })
+}
+
+// AwaitRelease follows RemoveInstance, and calls done on the loop once that release is no longer pending.
+func (c *Client) AwaitRelease(name schema.InstanceName, done func()) {
+	c.Post(func() { c.core.Endpoints.AwaitRelease(name, done) })
+}
+
 // RemoveInstance withdraws the endpoint of an instance whose Identity is closed, and releases it, both in the background.
 func (c *Client) RemoveInstance(name schema.InstanceName) {
 	c.Post(func() { c.core.Endpoints.Release(name) })

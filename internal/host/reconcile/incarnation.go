@@ -51,7 +51,7 @@ type session struct {
 	// stateScope holds all work of the current state.
 	stateScope *sched.Scope
 	startCall  sched.DeferredCall
-	// stateChanges wakes the calls that wait for stateLive. It follows that state and each rejection.
+	// stateChanges wakes the calls that wait for stateLive. It follows that state, stateWithdrawing and each rejection.
 	stateChanges sched.Event[struct{}]
 
 	// process, nonce and rank go into each OpenIncarnation.
@@ -71,6 +71,8 @@ type session struct {
 	isRefreshing bool
 	// isInGracePeriod is set from the adoption of a live incarnation until gracePeriod after its listing.
 	isInGracePeriod bool
+	// hasClaimTimeoutPassed is set in stateWithdrawing after claimTimeout.
+	hasClaimTimeoutPassed bool
 
 	// failureCount counts the failures since the last stateLive. Rejection, unless nil, is why the last has failed.
 	failureCount int
@@ -232,7 +234,10 @@ func (r *Reconciler) openIncarnation(predecessor schema.IncarnationID) {
 // want, or after withdrawalTimeout. That counts from MarkComplete.
 func (r *Reconciler) withdrawOutdatedEndpoints(done func()) {
 	scope := r.enterState(stateWithdrawing)
+	r.hasClaimTimeoutPassed = false
+	r.stateChanges.Publish(struct{}{})
 	r.scheduleAllRecords()
+	timeout := withdrawalTimeout
 	var waited time.Duration
 	var undecided []*record
 	var poll func()
@@ -248,7 +253,12 @@ func (r *Reconciler) withdrawOutdatedEndpoints(done func()) {
 				r.setIntent(rec, intentPublish, &unhealthy)
 			}
 		}
-		if r.isComplete && (len(undecided) == 0 && r.withdrawals.isEmpty() || waited >= withdrawalTimeout) {
+		if waited >= claimTimeout && r.hasUnclaimedEndpoint() {
+			r.hasClaimTimeoutPassed = true
+			timeout += claimTimeout
+			r.scheduleAllRecords()
+		}
+		if r.isComplete && (len(undecided) == 0 && r.withdrawals.isEmpty() && !r.hasUnclaimedEndpoint() || waited >= timeout) {
 			done()
 			return
 		}

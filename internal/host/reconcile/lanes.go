@@ -91,6 +91,9 @@ func (r *Reconciler) chooseLane(rec *record) *lane {
 // holds only for an instance without a valid certificate, which joins no service, unless another endpoint of it resolves.
 func (rec *record) awaitsIssue(target *Endpoint) bool {
 	renewer, isRenewer := rec.owner.(Renewer)
+	if isRenewer && rec.isExclusive { // A Register would replace the endpoint of another author.
+		return true
+	}
 	if !isRenewer || !renewer.IsIssueDue() || rec.isIssueOverQuota {
 		return false
 	}
@@ -177,7 +180,7 @@ func (r *Reconciler) startJob(rec *record, l *lane) {
 	case l == &r.releases:
 		operation = &schema.Release{Name: rec.name}
 	case target == nil:
-		operation = &schema.Deregister{Name: rec.name, KeepsInstance: rec.owner != nil && !r.version3.isActive()}
+		operation = &schema.Deregister{Name: rec.name, KeepsInstance: rec.owner != nil && !rec.isExclusive && !r.version3.isActive()}
 	default:
 		operation = &schema.Register{Name: rec.name, Address: target.Address, Options: &target.Options}
 	}

@@ -115,6 +115,8 @@ type Reconciler struct {
 	// isComplete says that an instance which is committed and not desired is no longer wanted.
 	isComplete       bool
 	skipsGracePeriod bool
+	// awaitsClaims is the argument of SetAwaitsClaims.
+	awaitsClaims bool
 
 	session
 	lanes
@@ -149,7 +151,7 @@ func (r *Reconciler) drawProcessLabel() string {
 func (r *Reconciler) Hold(name schema.InstanceName, owner Owner) {
 	rec := r.ensureRecord(name)
 	rec.owner, rec.err, rec.isReleasedByCall = owner, nil, false
-	rec.hasIssueFailed, rec.isIssueOverQuota = false, false
+	rec.hasIssueFailed, rec.isIssueOverQuota, rec.isExclusive = false, false, false
 	if rec.intent == intentUndeclared || rec.intent == intentRelease {
 		r.setIntent(rec, intentPublish, nil)
 	} else {

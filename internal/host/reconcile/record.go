@@ -41,6 +41,10 @@ type record struct {
 	isKeptByCall bool
 	// isReleasedByCall says that the program has released an instance with an owner, and needs no lease until its next renewal.
 	isReleasedByCall bool
+	// isExclusive lasts from RequireExclusiveIssue until the owner's first certificate.
+	isExclusive bool
+	// onReleased, unless nil, is the callback of AwaitRelease.
+	onReleased func()
 	// calls holds the pending calls in the order of their sequence numbers.
 	calls []*pendingCall
 	// hasForwardedCall says that a call was refused with an unknown outcome. No request follows it before the next change.
@@ -133,6 +137,7 @@ func (r *Reconciler) addRecord(rec *record) {
 
 // deleteRecord only clears a record that a call is using.
 func (r *Reconciler) deleteRecord(rec *record) {
+	rec.finishRelease()
 	if rec.callCount > 0 || len(rec.calls) > 0 {
 		rec.intent, rec.desired, rec.isRegistered, rec.isForced = intentUndeclared, nil, false, false
 	} else if r.records[rec.name] == rec {
@@ -167,6 +172,9 @@ func (r *Reconciler) declareIntent(rec *record, intent intent, desired *Endpoint
 
 // setIntent interrupts the request for an earlier intent. The next one has a higher sequence number, so that cannot undo it.
 func (r *Reconciler) setIntent(rec *record, intent intent, desired *Endpoint) {
+	if intent != intentRelease {
+		rec.finishRelease()
+	}
 	if intent != rec.intent || !isEqual(desired, rec.desired) {
 		rec.intent, rec.desired, rec.isUnhealthyRefused, rec.failureCount = intent, desired, false, 0
 		rec.cancelJob()
@@ -180,7 +188,7 @@ func (r *Reconciler) getTarget(rec *record) (target *Endpoint, hasTarget bool) {
 	case len(rec.calls) > 0 || rec.intent == intentUndecided || rec.intent == intentAbandoned:
 		return nil, false
 	case rec.intent == intentUndeclared:
-		return nil, r.isComplete && !r.isInGracePeriod
+		return nil, r.isComplete && !r.isInGracePeriod && !r.keepsUndeclaredInstances()
 	default:
 		if rec.desired != nil && rec.desired.Options.IsUnhealthy && (rec.isUnhealthyRefused || r.version3.lacksOptions()) {
 			return nil, true

@@ -79,22 +79,28 @@ func (r *Reconciler) bindOperation(operation schema.Operation) schema.Operation 
 // SendRenewal commits issue with the desired endpoint of its instance, which the process holds. If the cluster refuses
 // the process an incarnation, the request has no endpoint, so that no certificate depends on that.
 func (r *Reconciler) SendRenewal(scope *sched.Scope, issue *schema.Issue, send Submit, done func(error)) {
-	sendUnbound := func(done func(*schema.Receipt, error)) {
-		send(func(*schema.Head) schema.Operation { return issue }, done)
-	}
 	c := r.newCall(scope, issue.Name, send)
+	copyIssue := func() *schema.Issue {
+		copied := *issue
+		copied.IsExclusive = c.rec.isExclusive && r.HasExclusiveIssues()
+		return &copied
+	}
+	sendUnbound := func(done func(*schema.Receipt, error)) {
+		send(func(*schema.Head) schema.Operation { return copyIssue() }, done)
+	}
 	c.getOperation = func() schema.Operation {
-		completed := *issue
+		completed := copyIssue()
 		if target, _ := r.getTarget(c.rec); target != nil {
 			options := target.Options
 			options.Aliases = issue.Options.Get().Aliases // They are in the certificate too.
 			completed.Address, completed.Options = target.Address, &options
 		}
-		return &completed
+		return completed
 	}
 	c.onSigned = c.rec.markUncertain
 	finishRenewal := func(_ *schema.Receipt, err error) {
 		c.rec.callCount--
+		c.rec.isExclusive = c.rec.isExclusive && err != nil
 		c.rec.hasIssueFailed, c.rec.isIssueOverQuota = err != nil, findRefusal(err).Code == schema.QuotaExceeded
 		done(err)
 		r.scheduleRecord(c.rec)

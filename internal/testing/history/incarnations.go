@@ -207,8 +207,8 @@ func (l *lease) isForeignTo(owner *incarnation) bool {
 }
 
 // deregister applies a Deregister of owner.
-func (l *lease) deregister(owner *incarnation, keepsInstance bool) {
-	isKept := !keepsInstance && l.isForeignTo(owner)
+func (l *lease) deregister(owner *incarnation, keepsInstance bool, stateVersion uint64) {
+	isKept := !keepsInstance && (l.isForeignTo(owner) || stateVersion >= 5 && l.hasCommandEndpoint())
 	l.deleteRegistrations(owner, func(r *registration) bool { return r.owner != owner && r.owner.isDown })
 	for _, r := range l.registrations {
 		if r.owner == owner {

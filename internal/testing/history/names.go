@@ -224,7 +224,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 		l, owner := m.getLease(r.name), m.incarnationsByID[r.incarnation]
 		switch l.retentionEndAge = age + instanceRetention; {
 		case r.tag == tagDeregister && owner != nil:
-			l.deregister(owner, r.keepsInstance)
+			l.deregister(owner, r.keepsInstance, m.slotStateVersion)
 		case r.tag == tagDeregister:
 			l.clearAddress()
 		case !l.releaseRegistration(owner, m.slotStateVersion):

@@ -183,6 +183,7 @@ func (d *decoder) readOperation(r *request) {
 		r.incarnation, _ = d.readOptionalIncarnation(), d.readOptionalInt64(0xfd) // lifetime
 		r.usesRSA, r.extraNames = d.readPrefix(0xfc), d.readOptionalStrings(0xfb, 253, 16)
 		d.readPrefix(0xfa) // limits_backdating
+		d.readPrefix(0xf9) // is_exclusive
 		r.name, r.options = d.readNameAndOptions()
 		r.address, r.publicKeyInfo = d.readString(255), d.readBytes(1100)
 	case tagRegister:

@@ -2,19 +2,15 @@ package instances
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"reflect"
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/agent/grant"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/blocking"
-	"github.com/lomafreight/septet/internal/host/env"
-	"github.com/lomafreight/septet/internal/host/peers"
-	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -22,8 +18,6 @@ const (
 	// GrantInterval is the time between two reads of the grant.
 	GrantInterval = 2 * time.Second
 	grantTimeout  = 30 * time.Second
-	// minStateVersion is the first with namespaces and incarnations.
-	minStateVersion = 4
 )
 
 // A Grant is the host's proven grant. It is immutable.
@@ -92,15 +86,15 @@ func (r *Registry) pollGrant(ctx context.Context) {
 	call, cancel := context.WithTimeout(ctx, grantTimeout)
 	defer cancel()
 	readAt := time.Now()
-	grant, err := blocking.Await(call, r.client, r.readGrant)
+	granted, err := blocking.Await(call, r.client, r.readGrant)
 	if err != nil {
 		if ctx.Err() == nil {
 			r.config.Logger.Error("cannot read the controller's grant", "error", err)
 		}
 		return
 	}
-	if previous := r.grant.Swap(NewGrant(*grant, readAt)); previous != nil && !reflect.DeepEqual(&previous.Grant, grant) {
-		r.config.Logger.Info("the controller's grant has changed", "services", grant.Services, "networks", grant.Networks, "max_instances", grant.MaxInstances)
+	if previous := r.grant.Swap(NewGrant(*granted, readAt)); previous != nil && !reflect.DeepEqual(&previous.Grant, granted) {
+		r.config.Logger.Info("the controller's grant has changed", "services", granted.Services, "networks", granted.Networks, "max_instances", granted.MaxInstances)
 		select {
 		case r.grantChanges <- struct{}{}:
 		default:
@@ -109,24 +103,5 @@ func (r *Registry) pollGrant(ctx context.Context) {
 }
 
 func (r *Registry) readGrant(scope *sched.Scope, done func(*schema.Grant, error)) {
-	core := r.client.Core()
-	hostKey := schema.PublicKeyOf(core.Submitter.GetHostKey())
-	core.Reader.GetHead(scope, env.Then(done, func(head *schema.Head) {
-		if version := head.Seal.StateVersion; version < minStateVersion {
-			done(nil, fmt.Errorf("the cluster has state version %d, expected at least %d", version, minStateVersion))
-			return
-		}
-		peers.Call(core.Peers, scope, peers.Options{}, &protocol.GetGrant{MinSize: head.Size}, func(reply *protocol.GrantReply) (*schema.Grant, error) {
-			if err := core.Reader.VerifyStateHead(&reply.Head, head.Size); err != nil {
-				return nil, err
-			}
-			return state.CheckGrant(&reply.Head.Seal, hostKey, reply.Proof)
-		}, env.Then(done, func(grant *schema.Grant) {
-			if grant == nil {
-				done(nil, errors.New("the host's group has been deleted; join again with a new token"))
-			} else {
-				done(grant, nil)
-			}
-		}))
-	}))
+	grant.Read(r.client.Core(), scope, done)
 }

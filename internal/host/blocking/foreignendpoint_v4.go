@@ -12,23 +12,22 @@ import (
 // listingVersion is the first state version in which a process can tell its predecessor's endpoints from those of others.
 const listingVersion = 4
 
-// FindForeignEndpoint returns the address under which name is a member of its service, unless this process holds name. It sees
+// FindForeignEndpoint replaces the condition of NewExclusiveIdentity under state version 4, and otherwise returns "". It returns
+// the address under which name is a member of its service, unless this process holds name. It follows CheckInherited, sees
 // every change that has committed before the call, and waits while there is no quorum.
 func (c *Client) FindForeignEndpoint(ctx context.Context, name schema.InstanceName) (string, error) {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
-	// Without the listing, an endpoint may be that of this process's predecessor.
-	for needsListing := false; ; {
-		var isHeld, hasListing bool
-		if err := c.RunOnLoop(func() { isHeld, hasListing = c.core.Endpoints.Holds(name), c.core.Endpoints.HasListing() }); err != nil || isHeld {
+	for {
+		var skipsLookup bool
+		err := c.RunOnLoop(func() {
+			skipsLookup = c.core.Endpoints.Holds(name) || c.Head() != nil && c.core.Endpoints.HasExclusiveIssues()
+		})
+		if err != nil || skipsLookup {
 			return "", err
 		}
-		if hasListing || !needsListing {
-			address, err := c.findLatestAddress(ctx, name)
-			if !errors.Is(err, ErrNotFresh) && (address == "" || hasListing) {
-				return address, c.addClosure(err)
-			}
-			needsListing = address != ""
+		if address, err := c.findLatestAddress(ctx, name); !errors.Is(err, ErrNotFresh) {
+			return address, c.addClosure(err)
 		}
 		select {
 		case <-ctx.Done():
