@@ -18,7 +18,7 @@ The parent first dropped the terminal's signals while its standard input was a t
 |---|---|
 | Give the command its own foreground group, as tini does | Ctrl-C no longer reaches a calling script or the rest of a pipeline, and the parent must emulate job control. |
 | Read `si_code`, with signalfd or a handler | The runtime unblocks `SIGINT` on every thread, and a handler needs cgo or assembly. |
-| **A further process in the group, which a signal to the group ends** | Chosen. It is `sh` with two traps, and runs only with a controlling terminal. The parent closes its input and reads its exit code, so no timeout decides. |
+| **A further process in the group, which a signal to the group ends** | Chosen. It is `sh`, which any fatal signal ends. The parent closes its input and reads its exit status. |
 
 The first test sent `kill -INT` microseconds after a Ctrl-C, and failed in 3 of about 400 runs on overloaded cores: the two merged while pending, as standard signals may.
 

@@ -67,11 +67,14 @@ func newRunCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout,
 				&exitError{exitUnavailable, fmt.Errorf("timed out after %v; `septet status` shows whether the cluster has a quorum", timeout)})
 			defer cancel()
-			exitCode, err := runner.Run(ctx, settings)
-			if exitCode != 0 {
+			status, err := runner.Run(ctx, settings)
+			if err != nil {
+				return classifyRunError(err)
+			}
+			if exitCode := runner.PropagateStatus(status); exitCode != 0 {
 				return exitStatus(exitCode)
 			}
-			return classifyRunError(err)
+			return nil
 		},
 	}
 	flags := command.Flags()
@@ -98,7 +101,7 @@ func findAgentSocket(command *cobra.Command) (string, error) {
 	return host.Agent.APISocket, nil
 }
 
-// classifyRunError gives err, which may be nil, its exit code.
+// classifyRunError gives err its exit code.
 func classifyRunError(err error) error {
 	refusal, isRefusal := errors.AsType[*claimapi.StatusError](err)
 	_, isLookupError := errors.AsType[*exec.Error](err)

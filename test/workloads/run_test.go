@@ -88,7 +88,7 @@ func testRunGivesAnIdentityAndAName(t *testing.T, cluster *harness.Cluster) {
 	h := startClaimHost(t, cluster, "run", "")
 	h.runScript(getRunBlock(t, "run")).Expect(0, "report-daily.svc."+devcluster.Domain)
 	h.runScript(`echo in | septet run report-a -- sh -c 'cat; printf "[%s]" "$1" "$2"; exit 42' sh '' --help`).Expect(42, "in\n[][--help]")
-	h.runScript(`septet run report-a -- sh -c 'kill -TERM $$'`).Expect(128 + int(syscall.SIGTERM))
+	h.runScript(`septet run report-a -- sh -c 'kill -TERM $$' || exit`).Expect(128 + int(syscall.SIGTERM))
 	h.runScript(`for _ in 1 2 3; do septet run report-a --instance same --lifetime 20s -- sh -c 'septet cert verify "$SEPTET_CREDENTIALS"; ls "$SEPTET_CREDENTIALS"'; done`).Expect(0, "same.report-a.svc", "crl.pem")
 
 	first, second := h.startJob("first", "report-web --instance one --address 10.1.0.1:80"), h.startJob("second", "build.ci --address 10.1.0.2:80")
@@ -202,4 +202,13 @@ func testRunRefusalsAffectNoOtherInstance(t *testing.T, cluster *harness.Cluster
 	waitForAddresses(t, "report-fixed.svc", "10.1.0.5")
 	waitForAddresses(t, "report-held.svc", "10.1.0.6")
 	waitForAddresses(t, "report-weekly.svc", "10.1.0.7")
+}
+
+func TestRunRefusesARegisteredInstanceUnderStateVersion4(t *testing.T) {
+	cluster, _ := startClusterWithOptions(t, devcluster.Options{CertificateLifetime: 10 * time.Minute, StateVersion: 4})
+	h := startClaimHost(t, cluster, "run", "")
+	h.runSeptet("name", "register", "report-a", "--instance", "m", "--address", "10.1.0.9:80").Expect(0)
+	h.runScript("septet run --timeout 1m report-a --instance m --address 10.1.0.10:80 -- true").Expect(3, "already has the endpoint 10.1.0.9:80")
+	h.runScript("for _ in 1 2; do septet run --timeout 1m report-a --instance free --address 10.1.0.10:80 -- true; done").Expect(0)
+	waitForAddresses(t, "report-a.svc", "10.1.0.9")
 }

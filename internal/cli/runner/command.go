@@ -3,12 +3,14 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
 	"runtime"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/program"
 )
@@ -26,11 +28,17 @@ func getMaxSignal() syscall.Signal {
 	return 31
 }
 
-// runCommand passes on signals until command has ended, and returns its exit code as a shell would.
-func runCommand(ctx context.Context, command *exec.Cmd) (exitCode int, err error) {
+// watchdogScript reads a process ID, and kills that process unless a second line precedes the end of the input.
+const watchdogScript = `read -r pid && { read -r line || kill -KILL "$pid"; }`
+
+// ignoredSignals are those that the caller ignores. Go reveals only these two, and only before the first Notify.
+var ignoredSignals = slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGINT}, func(s os.Signal) bool { return !signal.Ignored(s) })
+
+// runCommand passes on signals until command has ended. The process must have no other child that it waits for.
+func runCommand(ctx context.Context, command *exec.Cmd) (syscall.WaitStatus, error) {
 	signals := make(chan os.Signal, getMaxSignal())
 	for forwarded := syscall.Signal(1); forwarded <= getMaxSignal(); forwarded++ {
-		if !slices.Contains(ownSignals, forwarded) && !signal.Ignored(forwarded) { // The command inherits an ignored one, as under nohup.
+		if !slices.Contains(ownSignals, forwarded) {
 			signal.Notify(signals, forwarded)
 		}
 	}
@@ -40,25 +48,49 @@ func runCommand(ctx context.Context, command *exec.Cmd) (exitCode int, err error
 	runtime.LockOSThread() // The death signal follows the thread that has started the command.
 	defer runtime.UnlockOSThread()
 	command.SysProcAttr = program.NewChildAttributes()
-	probe := startGroupSignalProbe() // Its process ends with this one.
-	if err := command.Start(); err != nil {
+	children := startReaper()
+	// The kernel clears the death signal when the command changes its user. The watchdog is outside the group, whose signals would end it.
+	watchdog := children.startShell(watchdogScript, &syscall.SysProcAttr{Setpgid: true})
+	probe := startGroupSignalProbe(children) // Its process ends with this one.
+	for _, ignored := range ignoredSignals { // The command inherits this, as under nohup, and may then install a handler.
+		signal.Ignore(ignored)
+	}
+	exit, err := children.startChild(command)
+	for _, ignored := range ignoredSignals {
+		signal.Notify(signals, ignored)
+	}
+	if err != nil {
 		return 0, err
+	}
+	if watchdog != nil { // A write fails only if somebody has killed it.
+		_, _ = fmt.Fprintln(watchdog.input, command.Process.Pid)
+		defer fmt.Fprintln(watchdog.input)
 	}
 	go func() {
 		for received := range signals {
-			// Many programs take a second Ctrl-C as an order to abort.
+			// Many programs take a second signal as an order to abort.
 			if !probe.isGroupSignal(received.(syscall.Signal)) || !isInOwnGroup(command.Process) {
 				_ = command.Process.Signal(received) // It fails only if the command has ended.
 			}
 		}
 	}()
-	if err := command.Wait(); command.ProcessState == nil {
-		return 0, err
+	return (<-exit).status, nil
+}
+
+// PropagateStatus ends this process with the SIGHUP, SIGINT or SIGTERM that has ended the command, since a shell continues its
+// script after any exit code. Otherwise it returns the exit code that a shell would give to status.
+func PropagateStatus(status syscall.WaitStatus) (exitCode int) {
+	if !status.Signaled() {
+		return status.ExitStatus()
 	}
-	if status, _ := command.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
-		return 128 + int(status.Signal()), nil
+	received := status.Signal()
+	isFatal := slices.Contains([]syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM}, received)
+	if isFatal && os.Getpid() != 1 && !slices.Contains(ignoredSignals, os.Signal(received)) { // The kernel does not kill process 1.
+		signal.Reset(received)
+		_ = syscall.Kill(os.Getpid(), received) // A process may always signal itself.
+		time.Sleep(time.Minute)                 // Another thread may handle the signal.
 	}
-	return command.ProcessState.ExitCode(), nil
+	return 128 + int(received)
 }
 
 func isInOwnGroup(process *os.Process) bool {

@@ -28,12 +28,21 @@ func newRoleCommand(role string) *exec.Cmd {
 func TestMain(m *testing.M) {
 	switch os.Getenv(roleVariable) {
 	case "runner":
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT) // as in the program's main function
 		command := newRoleCommand("command")
+		if len(os.Args) > 1 {
+			command = exec.Command(os.Args[1], os.Args[2:]...)
+		}
 		command.Stdout = os.Stdout
-		os.Exit(testutil.Must(runCommand(context.Background(), command)))
+		os.Exit(PropagateStatus(testutil.Must(runCommand(context.Background(), command))))
+	case "setuid":
+		if syscall.Setuid(65534) != nil {
+			os.Exit(1)
+		}
+		fallthrough
 	case "command":
 		signals := make(chan os.Signal, 16)
-		signal.Notify(signals, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGWINCH, syscall.SIGUSR1)
+		signal.Notify(signals, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGWINCH, syscall.SIGUSR1, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGXCPU)
 		fmt.Println("ready")
 		for received := range signals {
 			fmt.Println(received)
@@ -51,6 +60,33 @@ func openTerminal(t *testing.T) (master, terminal *os.File) {
 	return master, terminal
 }
 
+// startRunner returns a function that requires the next line of the command's output, or its end if expected is empty.
+func startRunner(t *testing.T, runner *exec.Cmd) (requireLine func(expected string)) {
+	output := testutil.Must(runner.StdoutPipe()).(*os.File)
+	testutil.RequireNoError(t, runner.Start())
+	t.Cleanup(func() { _, _ = runner.Process.Kill(), runner.Wait() })
+	lines := bufio.NewScanner(output)
+	return func(expected string) {
+		t.Helper()
+		_ = output.SetReadDeadline(time.Now().Add(30 * time.Second))
+		if lines.Scan(); lines.Err() != nil || lines.Text() != expected {
+			t.Fatalf("the command has printed %q with error %v, expected %q", lines.Text(), lines.Err(), expected)
+		}
+	}
+}
+
+func newScriptRunner(script string) *exec.Cmd {
+	runner := newRoleCommand("runner")
+	runner.Args = append(runner.Args, "sh", "-c", script)
+	return runner
+}
+
+func requireRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		testutil.SkipForMissingRequirement(t, "the test needs root")
+	}
+}
+
 func TestCommandInTheForegroundGetsEachSignalOnce(t *testing.T) {
 	for _, test := range []struct {
 		key               string
@@ -64,16 +100,7 @@ func TestCommandInTheForegroundGetsEachSignalOnce(t *testing.T) {
 			if !test.isInputRedirected {
 				runner.Stdin = terminal
 			}
-			output := testutil.Must(runner.StdoutPipe()).(*os.File)
-			testutil.RequireNoError(t, runner.Start())
-			defer func() { _, _ = runner.Process.Kill(), runner.Wait() }()
-			lines := bufio.NewScanner(output)
-			requireLine := func(expected string) {
-				t.Helper()
-				if _ = output.SetReadDeadline(time.Now().Add(30 * time.Second)); !lines.Scan() || lines.Text() != expected {
-					t.Fatalf("the command has printed %q with error %v, expected %q", lines.Text(), lines.Err(), expected)
-				}
-			}
+			requireLine := startRunner(t, runner)
 			sendSignal := func(sent syscall.Signal) {
 				t.Helper()
 				testutil.RequireNoError(t, runner.Process.Signal(sent))
@@ -89,4 +116,53 @@ func TestCommandInTheForegroundGetsEachSignalOnce(t *testing.T) {
 			sendSignal(syscall.SIGWINCH)
 		})
 	}
+}
+
+func TestSignalToTheGroupReachesTheCommandOnceWithoutATerminal(t *testing.T) {
+	for _, sent := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
+		runner := newRoleCommand("runner")
+		runner.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		requireLine := startRunner(t, runner)
+		requireLine("ready")
+		testutil.RequireNoError(t, runner.Process.Signal(syscall.SIGSTOP)) // A duplicate then cannot merge with the pending original.
+		testutil.RequireNoError(t, syscall.Kill(-runner.Process.Pid, sent))
+		requireLine(sent.String())
+		testutil.RequireNoError(t, runner.Process.Signal(syscall.SIGCONT))
+		for _, later := range []syscall.Signal{syscall.SIGXCPU, syscall.SIGUSR1} { // A duplicate would precede one of them.
+			testutil.RequireNoError(t, runner.Process.Signal(later))
+			requireLine(later.String())
+		}
+	}
+}
+
+func TestRunnerEndsWithTheSignalThatHasEndedTheCommand(t *testing.T) {
+	for script, expected := range map[string]string{"kill -TERM $$": "signal: terminated", "exit 143": "exit status 143", "kill -KILL $$": "exit status 137"} {
+		if err := newScriptRunner(script).Run(); err == nil || err.Error() != expected {
+			t.Errorf("the result for %q is %v, expected %s", script, err, expected)
+		}
+	}
+}
+
+func TestCommandInheritsAnIgnoredInterrupt(t *testing.T) {
+	runner := newRoleCommand("runner")
+	runner.Path, runner.Args = "/bin/sh", []string{"sh", "-c", `trap '' HUP INT; exec "$0" sh -c 'kill -HUP $$; kill -INT $$; echo ignored'`, runner.Path}
+	startRunner(t, runner)("ignored")
+}
+
+func TestCommandOfAnotherUserEndsWithAKilledRunner(t *testing.T) {
+	requireRoot(t)
+	runner := newScriptRunner(roleVariable + "=setuid exec " + os.Args[0])
+	requireLine := startRunner(t, runner)
+	requireLine("ready")
+	testutil.RequireNoError(t, runner.Process.Signal(syscall.SIGUSR1)) // The runner passes on signals once it has informed the watchdog.
+	requireLine(syscall.SIGUSR1.String())
+	testutil.RequireNoError(t, runner.Process.Kill())
+	requireLine("")
+}
+
+func TestFirstProcessReapsOrphans(t *testing.T) {
+	requireRoot(t)
+	runner := newScriptRunner(`pid=$(sleep 0.1 >&- & echo $!); while kill -0 "$pid"; do sleep 0.1; done; echo reaped`)
+	runner.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
+	startRunner(t, runner)("reaped")
 }

@@ -1,64 +1,51 @@
 package runner
 
 import (
-	"io"
 	"os"
-	"os/exec"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// probeScript ends with its standard input. Its exit code is the number of a SIGINT or SIGQUIT that has preceded that.
-const probeScript = `trap 'exit 2' INT; trap 'exit 3' QUIT; read -r line`
+const (
+	// probeScript ends with its standard input, unless a signal ends it first. The traps cover those that a shell may survive.
+	probeScript = `ulimit -c 0; trap 'exit 2' INT; trap 'exit 3' QUIT; trap 'exit 28' WINCH; read -r line; exit 0`
+	// maxProbeLead bounds how long the probe's signal precedes that of this process. An earlier one was for the probe alone.
+	maxProbeLead = 5 * time.Second
+)
 
-// A groupSignalProbe distinguishes the terminal's SIGINT and SIGQUIT, which reach the whole process group, from those that
+// A groupSignalProbe distinguishes the signals that reach the whole process group, as those of a terminal do, from those that
 // kill(2) sends to this process alone. Go does not report a signal's sender, so the probe is a further process of the group.
 // The kernel signals it before this process, which is the older member. See journal/septet-run.md.
 type groupSignalProbe struct {
-	// process is nil without a controlling terminal, and without /bin/sh.
-	process *exec.Cmd
-	input   io.Closer
+	reaper *reaper
+	// shell is nil without /bin/sh.
+	shell *shell
+	// signalTimes has the signals that have ended a shell, and that this process has yet to handle. Pending signals have no order.
+	signalTimes map[syscall.Signal]time.Time
 }
 
-func startGroupSignalProbe() groupSignalProbe {
-	if _, err := getForegroundGroup(); err != nil {
-		return groupSignalProbe{}
-	}
-	process := exec.Command("/bin/sh", "-c", probeScript)
-	process.Env = []string{}
-	input, err := process.StdinPipe()
-	if err != nil || process.Start() != nil {
-		return groupSignalProbe{}
-	}
-	return groupSignalProbe{process, input}
+func startGroupSignalProbe(r *reaper) *groupSignalProbe {
+	return &groupSignalProbe{r, r.startShell(probeScript, nil), map[syscall.Signal]time.Time{}}
 }
 
-// isGroupSignal reports whether the whole process group has got received. Without a process, it assumes so in the terminal's foreground.
+// isGroupSignal reports whether the whole process group has got received. Without a shell, it assumes so for the
+// terminal's SIGINT and SIGQUIT in its foreground.
 func (p *groupSignalProbe) isGroupSignal(received syscall.Signal) bool {
-	if received != syscall.SIGINT && received != syscall.SIGQUIT {
-		return false
-	}
-	if p.process == nil {
+	if p.shell == nil {
 		group, err := getForegroundGroup()
-		return err == nil && group == unix.Getpgrp()
+		return err == nil && group == unix.Getpgrp() && (received == syscall.SIGINT || received == syscall.SIGQUIT)
 	}
-	previous := *p
-	*p = startGroupSignalProbe()
-	status := previous.stopProcess()
-	return status.ExitStatus() == int(received) || status.Signal() == received
-}
-
-func (p *groupSignalProbe) stopProcess() (status syscall.WaitStatus) {
-	if p.process == nil {
-		return 0
+	previous := p.shell
+	p.shell = p.reaper.startShell(probeScript, nil)
+	if exit := previous.stop(); exit.status.Signaled() {
+		p.signalTimes[exit.status.Signal()] = exit.reapedAt
+	} else {
+		p.signalTimes[syscall.Signal(exit.status.ExitStatus())] = exit.reapedAt
 	}
-	p.input.Close()
-	_ = p.process.Process.Signal(syscall.SIGCONT) // Job control may have stopped it.
-	if _ = p.process.Wait(); p.process.ProcessState != nil {
-		status, _ = p.process.ProcessState.Sys().(syscall.WaitStatus)
-	}
-	return status
+	defer delete(p.signalTimes, received)
+	return time.Since(p.signalTimes[received]) < maxProbeLead
 }
 
 // getForegroundGroup fails without a controlling terminal.

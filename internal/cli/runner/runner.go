@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/lomafreight/septet/internal/agent"
@@ -40,9 +41,8 @@ type Config struct {
 	Warnings io.Writer
 }
 
-// Run returns the exit code of the command, or 128 plus the number of the signal that has ended it. Ctx
-// only bounds the wait for the first certificate.
-func Run(ctx context.Context, settings Config) (exitCode int, err error) {
+// Run returns the status of the command, and reaps every other child of the process. Ctx only bounds the wait for the first certificate.
+func Run(ctx context.Context, settings Config) (syscall.WaitStatus, error) {
 	directory, err := createDirectory()
 	if err != nil {
 		return 0, err
