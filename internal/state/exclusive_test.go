@@ -34,10 +34,12 @@ func TestExclusiveIssueTakesTheInstanceOfADeadProcessOrHost(t *testing.T) {
 	h := newServingHarness(t)
 	agent, program, remote := h.startProcess("h1", "agent"), h.startProcess("h1", "program"), h.startProcess("h2", "agent")
 	h.accept(program.signRegister("local", "10.0.0.1:1"), remote.signRegister("remote", "10.0.0.1:2"))
+	h.accept(h.sign("h2", &schema.Register{Name: makeName("command"), Address: "10.0.0.1:5"}))
 	program.kill()
 	remote.kill()
 	h.accept(agent.signExclusiveIssue("local", "10.0.0.1:3"), agent.signExclusiveIssue("remote", "10.0.0.1:4"))
-	h.requireAddresses("web-shop", "10.0.0.1:3", "10.0.0.1:4")
+	h.accept(agent.signExclusiveIssue("command", "10.0.0.1:6"))
+	h.requireAddresses("web-shop", "10.0.0.1:3", "10.0.0.1:4", "10.0.0.1:6")
 	h.requireModelAgrees()
 }
 

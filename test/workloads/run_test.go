@@ -152,6 +152,17 @@ func testRunSurvivesARestartOfTheAgent(t *testing.T, cluster *harness.Cluster) {
 	h.waitForScript("grep -q 'allows service report-kept' kept.log", 0)
 }
 
+func TestRunTakesTheOnlyInstanceOfADeadHost(t *testing.T) {
+	cluster, _ := startCluster(t, time.Hour) // The lease outlasts the test.
+	const arguments = "report-singleton --instance primary --address "
+	first, second := startClaimHost(t, cluster, "run-dead", ""), startClaimHost(t, cluster, "run-successor", "")
+	first.startJob("first", arguments+"10.1.0.11:80")
+	first.agent.Kill()
+	second.waitForScript("septet run "+arguments+"10.1.0.12:80 -- true || { sleep 1; false; }", 0)
+	second.startJob("second", arguments+"10.1.0.12:80")
+	waitForAddresses(t, "report-singleton.svc", "10.1.0.12")
+}
+
 func testRunRefusalsAffectNoOtherInstance(t *testing.T, cluster *harness.Cluster) {
 	cluster.RunSeptet("group", "set", "claims", "--service", "report-*", "--network", "10.1.0.0/16", "--timeout", harness.Timeout.String()).Expect(0)
 	h := joinGroup(t, cluster, "claims", "run-refusals", "dc1")

@@ -10,4 +10,4 @@
 
 **Cost.** It needs state version 5.
 
-**Test.** `TestExclusiveIssueTakesTheInstanceOfADeadProcessOrHost` in `internal/state`.
+**Test.** `TestExclusiveIssueTakesTheInstanceOfADeadProcessOrHost` in `internal/state`, and `TestRunTakesTheOnlyInstanceOfADeadHost` in `test/workloads`.
