@@ -30,6 +30,7 @@ const (
 
 func newAuditCommand() *cobra.Command {
 	var settings audit.Config
+	var acceptedGenerations []string
 	var once bool
 	var interval time.Duration
 	command := newSourceCommand(&cobra.Command{
@@ -45,6 +46,13 @@ func newAuditCommand() *cobra.Command {
 	}, func(command *cobra.Command, source *logclient.Client, _ []string) (err error) {
 		if err := checkAuditSettings(&settings, interval); err != nil {
 			return invalidInput(err)
+		}
+		for _, text := range acceptedGenerations {
+			generation, err := strconv.ParseUint(text, 10, 64)
+			if err != nil || generation == 0 {
+				return invalidInput(fmt.Errorf("--accept-recovery is %q, expected the generation that the audit has printed", text))
+			}
+			settings.AcceptedRecoveries = append(settings.AcceptedRecoveries, generation)
 		}
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(auditGCPercent)
@@ -72,14 +80,7 @@ func newAuditCommand() *cobra.Command {
 		settings.AcceptedGapEnd, err = config.ParseIndex(text)
 		return err
 	})
-	flags.Func("accept-recovery", "take the signers of the recovery with this `generation` for the admins, although the log before it has others (repeatable)", func(text string) error {
-		generation, err := strconv.ParseUint(text, 10, 64)
-		if err != nil || generation == 0 {
-			return fmt.Errorf("generation is %q, expected the number that the audit has printed", text)
-		}
-		settings.AcceptedRecoveries = append(settings.AcceptedRecoveries, generation)
-		return nil
-	})
+	flags.StringArrayVar(&acceptedGenerations, "accept-recovery", nil, "take the signers of the recovery with this `generation` for the admins, although the log before it has others (repeatable)")
 	addSkipMembersFlag(command, &settings.SkipMembers)
 	addDurationFlag(command, &interval, "interval", 10*time.Second, "pause between passes")
 	flags.Lookup("json").Usage = "print each event as one line of JSON"

@@ -3,7 +3,20 @@ package cli
 import (
 	"strings"
 	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
+
+func TestEveryFlagThatTheHelpCallsRepeatableTakesSeveralValues(t *testing.T) {
+	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		commands[0].LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			if _, isSlice := flag.Value.(pflag.SliceValue); !isSlice && strings.Contains(flag.Usage, "repeatable") {
+				t.Errorf("--%s of %s has type %T, expected a pflag.SliceValue", flag.Name, commands[0].CommandPath(), flag.Value)
+			}
+		})
+	}
+}
 
 func TestNoFlagValueIsDropped(t *testing.T) {
 	cluster := startClusterWithHost(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/planner"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -155,6 +156,9 @@ func describeRecovery(plan *schema.RecoveryPlan) string {
 	lines := []string{
 		fmt.Sprintf("recover from the tree of size %d with root %s, and %s", plan.Kept.Size, plan.Kept.Root, describeLoss(plan)),
 		fmt.Sprintf("end epoch %d and start generation %d, with state version 4 or later", plan.Epoch, plan.Generation),
+	}
+	for _, change := range state.ListLostChanges(plan) {
+		lines = append(lines, "UNDO, if the lost entries have them: "+change)
 	}
 	if len(learners) > 0 {
 		lines = append(lines, "let these vote again: "+strings.Join(learners, ", "))

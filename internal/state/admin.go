@@ -114,6 +114,19 @@ func (t *transaction) planSetParameters(request *VerifiedRequest, o *schema.SetP
 			t.checkRetention(o.Parameters.Retention), t.checkGroupsAllowMinLifetime(&o.Parameters))
 }
 
+// FindNewParameters returns the parameters that entry puts in force, or nil. A recovery may have raised their state version.
+func FindNewParameters(entry schema.Entry) *schema.Parameters {
+	switch entry := entry.(type) {
+	case *schema.ChangeEntry:
+		if operation, isSet := entry.Request.Operation.(*schema.SetParameters); isSet {
+			return &operation.Parameters
+		}
+	case *schema.RecoveryEntry:
+		return &entry.Plan.Control.Parameters
+	}
+	return nil
+}
+
 func (t *transaction) setParameters(parameters schema.Parameters) {
 	cluster, next := t.editCluster(), GetRules(parameters.StateVersion)
 	t.migrateState(cluster.getRules(), next)

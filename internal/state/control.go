@@ -20,7 +20,7 @@ const recoveryStateVersion = 4
 type keyState struct {
 	// Roots has no Sequence, no ExtraRoots and no Bundle.Version. Its Rotation has only the Delay.
 	Roots rootSet
-	// ExtraRootHashes identifies the certificates of the extra roots, which would not fit in a log entry.
+	// ExtraRootHashes identifies the certificates of the extra roots that are not in ExtraRoots.
 	ExtraRootHashes []schema.Hash
 	// RSARoots stands for Roots.RSAKeys and their part of Roots.Bundle in the same way.
 	RSARoots []schema.RSARootID
@@ -29,10 +29,26 @@ type keyState struct {
 	Sharing        *dkg.Sharing
 	LastCeremonyID uint64
 	Pending        membershipChange
+
+	// The other fields are zero without Rules.RecordsAdminDecisions.
+
+	// ExtraRoots has the extra roots that fit in the record, and that are in the chain of no RSA root.
+	ExtraRoots []schema.ExtraRoot
+	// ActiveRSARoots and RetiringRSARoots are subsets of RSARoots.
+	ActiveRSARoots, RetiringRSARoots []schema.RSARootID
+	// RequiredRotations lists the members that have yet to comply with a RequireRotation.
+	RequiredRotations []schema.MemberID
+	// AcceptsLogLoss is that of Pending.
+	AcceptsLogLoss bool
 }
 
 func (k *keyState) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
+	c.Marker(&k.AcceptsLogLoss, "\xfa")
+	wire.MarkedList(c, &k.RequiredRotations, "\xfb", func() { wire.List(c, &k.RequiredRotations, schema.MaxMembers) })
+	wire.MarkedList(c, &k.RetiringRSARoots, "\xfc", func() { wire.List(c, &k.RetiringRSARoots, schema.MaxRSARoots) })
+	wire.MarkedList(c, &k.ActiveRSARoots, "\xfd", func() { wire.List(c, &k.ActiveRSARoots, schema.MaxRSARoots) })
+	wire.MarkedList(c, &k.ExtraRoots, "\xfe", func() { wire.List(c, &k.ExtraRoots, schema.MaxExtraRoots) })
 	wire.MarkedList(c, &k.RSARoots, "\xff", func() { wire.List(c, &k.RSARoots, schema.MaxRSARoots) })
 	wire.List(c, &k.ExtraRootHashes, schema.MaxExtraRoots)
 	schema.WireDuration(c, &k.LostLifetime)
@@ -42,13 +58,27 @@ func (k *keyState) Wire(c *wire.Codec) {
 	k.Roots.Wire(c)
 }
 
-// encode returns at most schema.MaxKeyStateLength bytes. To fit, it evicts the oldest retired roots from k, as a full bundle does.
+// encode returns at most schema.MaxKeyStateLength bytes. To fit, it replaces the largest extra roots of k with their hashes,
+// and then evicts the oldest retired roots, as a full bundle does.
 func (k *keyState) encode() []byte {
 	encoded := wire.Marshal(k)
-	for len(encoded) > schema.MaxKeyStateLength && k.Roots.evictRetiredRoot() {
+	for len(encoded) > schema.MaxKeyStateLength && (k.evictExtraRoot() || k.Roots.evictRetiredRoot()) {
 		encoded = wire.Marshal(k)
 	}
 	return encoded
+}
+
+// evictExtraRoot replaces the largest of ExtraRoots with its hash, and reports whether there was one.
+func (k *keyState) evictExtraRoot() bool {
+	if len(k.ExtraRoots) == 0 {
+		return false
+	}
+	largest := slices.MaxFunc(k.ExtraRoots, func(a, b schema.ExtraRoot) int {
+		return len(a.Certificate) + len(a.RevocationList) - len(b.Certificate) - len(b.RevocationList)
+	})
+	k.ExtraRoots = slices.DeleteFunc(k.ExtraRoots, func(root schema.ExtraRoot) bool { return root.Name == largest.Name })
+	k.ExtraRootHashes = append(k.ExtraRootHashes, sha256.Sum256(largest.Certificate))
+	return true
 }
 
 // BuildControl returns the control record. Ordinary requests, CRLs and the steps of a ceremony do not change it.
@@ -80,8 +110,24 @@ func (v *View) GetControlVersion() ControlVersion { return ControlVersion{v.clus
 
 func (v *View) buildKeyState() *keyState {
 	keys := &keyState{Roots: *v.cluster.getRoots(), Sharing: v.ceremony.Active, LastCeremonyID: v.ceremony.LastID, Pending: v.cluster.Pending}
+	recordsDecisions := v.cluster.getRules().RecordsAdminDecisions
 	for _, root := range keys.Roots.Bundle.ExtraRoots {
-		keys.ExtraRootHashes = append(keys.ExtraRootHashes, sha256.Sum256(root.Certificate))
+		// Without the RSA root below it, which a loss may drop, an extra root would be trusted by more workloads than before.
+		if recordsDecisions && !slices.ContainsFunc(keys.Roots.Bundle.RSARoots, func(rsaRoot schema.RSARoot) bool { return isInChain(root, rsaRoot) }) {
+			keys.ExtraRoots = append(keys.ExtraRoots, root)
+		} else {
+			keys.ExtraRootHashes = append(keys.ExtraRootHashes, sha256.Sum256(root.Certificate))
+		}
+	}
+	if recordsDecisions {
+		keys.ActiveRSARoots = keys.Roots.listRSARoots(schema.RootActive)
+		keys.RetiringRSARoots = keys.Roots.listRSARoots(schema.RootRetiring)
+		keys.AcceptsLogLoss = v.AcceptsLogLoss()
+		for _, member := range v.cluster.Membership.Members {
+			if v.IsRotationRequired(member.ID) {
+				keys.RequiredRotations = append(keys.RequiredRotations, member.ID)
+			}
+		}
 	}
 	for _, key := range keys.Roots.RSAKeys {
 		keys.RSARoots = append(keys.RSARoots, key.Issuer.Root)
@@ -107,7 +153,7 @@ func parseControl(control *schema.ControlRecord) (*keyState, error) {
 	keys := new(keyState)
 	err := wire.Unmarshal(control.KeyState, keys)
 	if err == nil {
-		err = errors.Join(checkControlMembers(control, &keys.Pending), control.Admins.Validate(), control.Parameters.Validate(), keys.checkRanges())
+		err = errors.Join(checkControlMembers(control, &keys.Pending), control.Admins.Validate(), control.Parameters.Validate(), keys.checkRanges(), keys.checkExtraRoots())
 	}
 	if err == nil {
 		err = keys.checkKeys(control)
@@ -140,6 +186,26 @@ func (k *keyState) checkRanges() error {
 	default:
 		return nil
 	}
+}
+
+// checkExtraRoots requires extra roots that a sequence of SetExtraRoot could have added.
+func (k *keyState) checkExtraRoots() error {
+	if count := len(k.ExtraRoots) + len(k.ExtraRootHashes); count > schema.MaxExtraRoots {
+		return fmt.Errorf("the record has %d extra roots, expected at most %d", count, schema.MaxExtraRoots)
+	}
+	for index, root := range k.ExtraRoots {
+		if err := schema.ValidateLabel("name of the extra root", root.Name); err != nil {
+			return err
+		}
+		if len(root.Certificate) == 0 || hasExtraRoot(k.ExtraRoots[:index], root.Name) {
+			return fmt.Errorf("extra root %s has no certificate, or is listed twice", root.Name)
+		}
+	}
+	return nil
+}
+
+func hasExtraRoot(roots []schema.ExtraRoot, name string) bool {
+	return slices.ContainsFunc(roots, func(root schema.ExtraRoot) bool { return root.Name == name })
 }
 
 // checkKeys requires that the members hold the key of the log and of every root that is not retired.

@@ -107,9 +107,10 @@ func (t *transaction) adoptPlan(plan *schema.RecoveryPlan, keys *keyState) {
 	t.closeLegacyLoss(plan.GetMaxSize())
 	t.adoptParameters(plan.Control.Parameters, keys)
 	t.replaceAdmins(plan.Control.Admins)
-	t.adoptMembers(&plan.Control, &keys.Pending)
+	t.adoptMembers(&plan.Control, keys)
 	if !isUnchanged {
 		t.adoptRoots(keys)
+		t.adoptRSAStatuses(keys)
 		t.adoptSharing(keys)
 	}
 	if plan.AcceptsLoss() {
@@ -143,7 +144,7 @@ func (t *transaction) adoptParameters(parameters schema.Parameters, keys *keySta
 }
 
 // adoptMembers keeps the replica record of each member that stays, and refills its quota so that a learner can rotate its key.
-func (t *transaction) adoptMembers(control *schema.ControlRecord, pending *membershipChange) {
+func (t *transaction) adoptMembers(control *schema.ControlRecord, keys *keyState) {
 	cluster := t.editCluster()
 	cluster.storeRotationPhases()
 	kept := *cluster
@@ -160,23 +161,27 @@ func (t *transaction) adoptMembers(control *schema.ControlRecord, pending *membe
 				cluster.Replicas[i].KeyAge, cluster.Replicas[i].Certificates = t.seal.Age, nil
 			}
 		}
+		if slices.Contains(keys.RequiredRotations, member.ID) {
+			cluster.Replicas[i].RotationRequired = true
+		}
 	}
-	cluster.Pending, cluster.LastMemberID = *pending, max(cluster.LastMemberID, control.LastMemberID)
-	for _, member := range slices.Concat(control.Members, pending.Add) {
+	cluster.Pending, cluster.LastMemberID = keys.Pending, max(cluster.LastMemberID, control.LastMemberID)
+	for _, member := range slices.Concat(control.Members, keys.Pending.Add) {
 		cluster.LastMemberID = max(cluster.LastMemberID, member.ID)
 	}
 }
 
 // adoptRoots restarts the current step of a rotation, since the log age of the dropped branch is unknown. It keeps
-// only those extra roots and RSA roots that both branches have, and leaves the bundle's version to the caller.
+// only those RSA roots that both branches have, and leaves the bundle's version to the caller.
 func (t *transaction) adoptRoots(keys *keyState) {
 	roots, adopted := t.editRoots(), keys.Roots
 	adopted.Sequence, adopted.LongerLifetimeEnd = roots.Sequence, roots.LongerLifetimeEnd
 	adopted.Bundle.Version, adopted.Bundle.ExtraRoots = 0, nil
-	for _, root := range roots.Bundle.ExtraRoots {
-		if len(adopted.Bundle.Roots) > 0 && slices.Contains(keys.ExtraRootHashes, sha256.Sum256(root.Certificate)) {
-			adopted.Bundle.ExtraRoots = append(adopted.Bundle.ExtraRoots, root)
-		}
+	if len(adopted.Bundle.Roots) > 0 {
+		adopted.Bundle.ExtraRoots = keys.mergeExtraRoots(roots.Bundle.ExtraRoots)
+	}
+	if t.rules.SurvivesClockCorrections && adopted.Alias.Root > roots.LastRootID && !adopted.isReplacing() { // the lost entries have finished a replacement
+		t.deleteRecords(kindForgottenHead, kindForgottenPage)
 	}
 	adopted.RSAKeys, adopted.Bundle.RSARoots, adopted.Bundle.JWTKeys = roots.RSAKeys, roots.Bundle.RSARoots, roots.Bundle.JWTKeys
 	adopted.retainRSARoots(func(id schema.RSARootID) bool {
@@ -187,10 +192,41 @@ func (t *transaction) adoptRoots(keys *keyState) {
 	}
 }
 
+// mergeExtraRoots returns the roots of kept that ExtraRootHashes identifies, and then ExtraRoots.
+func (k *keyState) mergeExtraRoots(kept []schema.ExtraRoot) (merged []schema.ExtraRoot) {
+	for _, root := range kept {
+		isIdentified := slices.Contains(k.ExtraRootHashes, sha256.Sum256(root.Certificate))
+		if isIdentified && !hasExtraRoot(k.ExtraRoots, root.Name) && len(merged)+len(k.ExtraRoots) < schema.MaxExtraRoots {
+			merged = append(merged, root)
+		}
+	}
+	return append(merged, k.ExtraRoots...)
+}
+
+// adoptRSAStatuses follows adoptRoots, and repeats the lost activations. A root whose successor is lost stays active, so that issuance continues.
+func (t *transaction) adoptRSAStatuses(keys *keyState) {
+	roots := t.editRoots()
+	for _, id := range slices.Concat(keys.RetiringRSARoots, keys.ActiveRSARoots) {
+		if roots.getRSAStatus(id) == schema.RootPending {
+			t.activateRSARoot(id)
+		}
+	}
+	if slices.ContainsFunc(keys.ActiveRSARoots, func(id schema.RSARootID) bool { return roots.getRSAStatus(id) == 0 }) {
+		return
+	}
+	for _, id := range keys.RetiringRSARoots {
+		if roots.getRSAStatus(id) == schema.RootActive { // the lost entries have activated its successor, and then retired that
+			*roots.findRSAStatus(id) = schema.RootRetiring
+			roots.findRSAKey(id).Deadline = t.computeLastCertificateEnd()
+		}
+	}
+}
+
 // adoptSharing follows adoptMembers and adoptRoots. It restarts a pending ceremony, whose steps on the dropped branch are lost.
 func (t *transaction) adoptSharing(keys *keyState) {
 	kept, roots := t.ceremony, t.cluster.getRoots()
 	t.ceremony = &ceremony{Active: keys.Sharing, ActivationAge: kept.ActivationAge, LastID: max(kept.LastID, keys.LastCeremonyID)}
+	t.ceremony.Activation.AcceptsLogLoss = keys.AcceptsLogLoss && !keys.Pending.isEmpty()
 	if keys.Sharing == nil {
 		t.editCluster().Root = nil
 		t.startCeremony()

@@ -74,8 +74,13 @@ func (t *transaction) replaceRoot() {
 // finishReplacement empties the CRL and the ring of forgotten certificates, all of whose certificates have a retired issuer.
 func (t *transaction) finishReplacement(root *schema.Root) {
 	root.Status = schema.RootActive
+	t.deleteRecords(kindRevocation, kindForgottenHead, kindForgottenPage)
+}
+
+// deleteRecords deletes every record of kinds.
+func (t *transaction) deleteRecords(kinds ...recordKind) {
 	var keys []trie.Key
-	for _, kind := range []recordKind{kindRevocation, kindForgottenHead, kindForgottenPage} {
+	for _, kind := range kinds {
 		for key := range t.records.Scan(kind.prefix()) {
 			keys = append(keys, key)
 		}

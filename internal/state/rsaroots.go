@@ -131,6 +131,16 @@ func (s *rootSet) findRSAKeyByStatus(status schema.RootStatus) *RSAKey {
 	return s.findRSAKeyFunc(func(key *RSAKey) bool { return s.getRSAStatus(key.Issuer.Root) == status })
 }
 
+// listRSARoots returns the IDs of the roots and JWT keys that have status, in ascending order.
+func (s *rootSet) listRSARoots(status schema.RootStatus) (ids []schema.RSARootID) {
+	for _, key := range s.RSAKeys {
+		if s.getRSAStatus(key.Issuer.Root) == status {
+			ids = append(ids, key.Issuer.Root)
+		}
+	}
+	return ids
+}
+
 // findActiveRSAKey returns the key that signs JWTs, or the one that signs certificates, or nil.
 func (s *rootSet) findActiveRSAKey(signsJWTs bool) *RSAKey {
 	return s.findRSAKeyFunc(func(key *RSAKey) bool {
@@ -311,7 +321,7 @@ func (t *transaction) retainRSAParents(isKept func(schema.RSARootID) bool) {
 	bundle.ExtraRoots = slices.DeleteFunc(bundle.ExtraRoots, func(extra schema.ExtraRoot) bool {
 		isAboveRetired := false
 		for _, root := range bundle.RSARoots {
-			if slices.ContainsFunc(root.Chain, func(der []byte) bool { return bytes.Equal(der, extra.Certificate) }) {
+			if isInChain(extra, root) {
 				if isKept(root.ID) {
 					return false
 				}
@@ -320,6 +330,10 @@ func (t *transaction) retainRSAParents(isKept func(schema.RSARootID) bool) {
 		}
 		return isAboveRetired && t.rules.AnchorsRSARoots
 	})
+}
+
+func isInChain(extra schema.ExtraRoot, root schema.RSARoot) bool {
+	return slices.ContainsFunc(root.Chain, func(der []byte) bool { return bytes.Equal(der, extra.Certificate) })
 }
 
 // advanceRSARoots runs at the end of a batch.

@@ -138,6 +138,11 @@ type Rules struct {
 	// An author may cancel its request, and the registration of a key supersedes the requests that it has signed before.
 	CancelsRequests bool `since:"5"`
 
+	// State version 5: recovery.
+
+	// The control record has the extra roots, the statuses of RSA roots, the required rotations and ChangeMembership.AcceptsLogLoss.
+	RecordsAdminDecisions bool `since:"5"`
+
 	// State version 5: limits of the encoding.
 
 	// State version 5: endpoints and claims.

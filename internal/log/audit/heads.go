@@ -35,6 +35,8 @@ type witness struct {
 	isMinority bool
 	// isInternal marks a head from the Auditor's own state or from an epoch chain.
 	isInternal bool
+	// isMember marks the head that a member has served when asked, which the operator has not chosen.
+	isMember bool
 	// isBoundary marks a head from the audited epoch chain.
 	isBoundary bool
 	// servedHead, for a boundary from the epoch chain of a source, is the head of that source.
@@ -73,7 +75,7 @@ func (a *Auditor) listWitnesses(chain *verify.Chain, claims []logclient.Claim, f
 		if claim.Err != nil {
 			a.OnEvent(&Warning{claim.Source, "no head: " + claim.Err.Error()})
 		} else {
-			addWithChain(witness{source: claim.Source, head: claim.Head, chain: claim.Chain}, claim.Head)
+			addWithChain(witness{source: claim.Source, head: claim.Head, chain: claim.Chain, isMember: claim.IsMember}, claim.Head)
 		}
 	}
 	for _, file := range files {

@@ -44,6 +44,9 @@ func (a *Auditor) checkRecoveries(ctx context.Context, tree *logclient.Tree, wit
 		case recovery == nil:
 			remaining = append(remaining, witness)
 		case witness.servedHead != nil: // the head of that source decides
+		case witness.isMember && recovery.Plan.IsIndexLost(witness.head.Size-1): // the link declares this loss, and checkRecoveryBatch checks its admins
+			a.OnEvent(&Warning{witness.source, fmt.Sprintf("it serves a head of size %d that recovery %d has dropped; stop it, and move its data directory aside",
+				witness.head.Size, recovery.Plan.Generation)})
 		case witness.isMinority:
 			a.OnEvent(&Warning{witness.source, "its head is not cosigned by a quorum, and an admin recovery may have dropped it"})
 		case witness.chain == nil && !witness.isInternal && !evidence.IsCommitted(tree.Chain, witness.head):

@@ -1,13 +1,17 @@
 package audit
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/internal/log/evidence"
+	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -85,6 +89,52 @@ func TestSignedLossAccusesNobodyAndIsReportedAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestMemberOnTheDroppedBranchStopsTheAuditOnlyBeyondTheSignedLoss(t *testing.T) {
+	t.Parallel()
+	for _, exceedsLoss := range []bool{false, true} {
+		f, dropped, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+		dropped.issue("payments", 5)
+		keptSize := f.GetHead().Size
+		f.recoverFrom(dropped, "admin")
+		if exceedsLoss {
+			dropped.issue("payments", 1)
+		}
+		config.Client = testutil.Must(logclient.New(f.GenesisHash(), []string{f.url}, time.Second))
+		defer config.Client.Close()
+		config.Client.DialMember = func(ctx context.Context, member schema.Member) (logclient.Caller, error) {
+			if member.ID == 7 {
+				return dropped.NewMemberDialer(7)(ctx, member)
+			}
+			return f.NewMemberDialer(7)(ctx, member)
+		}
+		for range 2 {
+			o := runPass(t, config)
+			if exceedsLoss {
+				f.expectLoss(o, keptSize, dropped.GetHead().Size, true)
+			} else if f.expectSuccess(o, 0); !hasWarning(o, "that recovery 1 has dropped") {
+				t.Errorf("events are %v, expected a warning about the member", o.events)
+			}
+		}
+	}
+}
+
+func TestPruningMayFollowTheRetentionOfALostEntry(t *testing.T) {
+	t.Parallel()
+	f, dropped := newFixtureOfVersion(t, 2), newFixtureOfVersion(t, 2) // which lowers the lifetime and the retention in one step
+	f.issue("web", 600)
+	dropped.issue("web", 600)
+	f.SaveSnapshot()
+	snapshotSize := f.GetHead().Size
+	parameters := *dropped.Machine.View().Parameters()
+	parameters.Retention, parameters.CertificateLifetime = testRetention/2, testRetention/2
+	dropped.Execute(dropped.Sign("admin", &schema.SetParameters{Parameters: parameters}))
+	dropped.Publish()
+	f.recoverFrom(dropped, "admin")
+	testutil.RequireNoError(t, f.Store.Prune(snapshotSize))
+	f.advanceAge(parameters.Retention)
+	f.expectSuccess(f.runAudit(Config{Directory: t.TempDir(), AcceptedGapEnd: snapshotSize}), snapshotSize)
 }
 
 // The log looks the same if five members have made up the admins, so only the operator can tell.

@@ -17,7 +17,8 @@ import (
 // The Claims of two parties can contradict each other only after a recovery, or if more than f members are faulty.
 type Claim struct {
 	// Source is a source of the Client or the name of a member.
-	Source string
+	Source   string
+	IsMember bool
 	// Chain and Head are nil if Err is not.
 	Chain *verify.Chain
 	Head  *schema.Head

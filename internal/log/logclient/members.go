@@ -46,11 +46,12 @@ func (c *Client) fetchMemberClaims(ctx context.Context, known *verify.Chain, non
 	return mapConcurrently(known.Latest().Members, func(member schema.Member) Claim {
 		caller, err := c.DialMember(ctx, member)
 		if err != nil {
-			return Claim{Source: member.Name, Err: err}
+			return Claim{Source: member.Name, IsMember: true, Err: err}
 		}
 		claim := c.fetchClaim(member.Name, known, func(epoch uint64) (*protocol.ChainReply, error) {
 			return callMember[*protocol.ChainReply](caller, &protocol.GetChain{WithGenesis: true, Epoch: epoch})
 		})
+		claim.IsMember = true
 		reply, err := callMember[*protocol.AttestationReply](caller, &protocol.GetAttestation{Nonce: nonce})
 		if err == nil && reply.Member == member.ID {
 			claim.attestation = &reply.Attestation

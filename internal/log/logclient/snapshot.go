@@ -187,10 +187,8 @@ func (t *Tree) findRetentionChange(ctx context.Context, start int64, maxRetentio
 			}
 			for _, encoded := range entries[max(0, start-number*logstore.TileWidth):] {
 				entry, _ := schema.ParseEntry(encoded) // a replay reports an invalid one
-				if change, isChange := entry.(*schema.ChangeEntry); isChange {
-					if set, isSet := change.Request.Operation.(*schema.SetParameters); isSet && set.Parameters.Retention <= maxRetention {
-						isFound.Store(true)
-					}
+				if parameters := state.FindNewParameters(entry); parameters != nil && parameters.Retention <= maxRetention {
+					isFound.Store(true)
 				}
 			}
 			return nil

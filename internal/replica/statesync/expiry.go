@@ -53,16 +53,12 @@ func (p *expiryProof) scanEntries(log *logstore.Store, committedSize int64) erro
 		if err != nil {
 			return err
 		}
-		switch entry := entry.(type) {
-		case *schema.ChangeEntry:
-			if change, isChange := entry.Request.Operation.(*schema.SetParameters); isChange {
-				p.retention = change.Parameters.Retention
-			}
-		case *schema.Seal:
-			if entry.Age-p.start.Age >= p.retention {
-				p.isExpired = true
-				return nil
-			}
+		if parameters := state.FindNewParameters(entry); parameters != nil {
+			p.retention = parameters.Retention
+		}
+		if seal, isSeal := entry.(*schema.Seal); isSeal && seal.Age-p.start.Age >= p.retention {
+			p.isExpired = true
+			return nil
 		}
 		p.nextIndex++
 	}
