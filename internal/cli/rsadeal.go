@@ -47,8 +47,15 @@ func newRSAPrepareCommand() *cobra.Command {
 		for _, group := range groups {
 			subtrees = append(subtrees, group.ListExtraSubtrees()...)
 		}
+		head, err := s.GetHead(ctx)
+		if err != nil {
+			return err
+		}
 		chain := s.Chain()
-		plan := dealer.Plan{GenesisHash: chain.GenesisHash(), Domain: chain.Genesis().Domain, Members: chain.Latest().Members, Permitted: schema.JoinPermittedNames(subtrees)}
+		plan := dealer.Plan{
+			GenesisHash: chain.GenesisHash(), Domain: chain.Genesis().Domain, Members: chain.Latest().Members, Permitted: schema.JoinPermittedNames(subtrees),
+			StateVersion: head.Seal.StateVersion, Generation: head.Seal.Generation,
+		}
 		if err := cmp.Or(plan.Validate(), createJSONFile(arguments[0], plan)); err != nil {
 			return err
 		}

@@ -62,6 +62,21 @@ func (s *session) loadDealing(ctx context.Context, directory string) (*dealer.Ou
 	return output, nil
 }
 
+// checkPlanIsCurrent refuses a dealing that may have been added before without the state knowing. Adding it would make its certificates valid again.
+func (s *session) checkPlanIsCurrent(ctx context.Context, plan *dealer.Plan, directory string) error {
+	head, err := s.GetHead(ctx)
+	switch {
+	case err != nil || !state.GetRules(head.Seal.StateVersion).KeepsModulusFingerprints:
+		return err
+	case !state.GetRules(plan.StateVersion).KeepsModulusFingerprints:
+		return invalidInputf("%s is from before state version 5, so its key may be a retired one: prepare and deal again with this program", directory)
+	case plan.Generation < head.Seal.Generation:
+		return invalidInputf("%s is from before the recovery of generation %d, so its key may be a retired one: prepare and deal again", directory, head.Seal.Generation)
+	default:
+		return nil
+	}
+}
+
 func newRSAAddCommand() *cobra.Command {
 	return newClusterChangeCommand(&cobra.Command{
 		Use:     "add DIR",
@@ -72,6 +87,9 @@ func newRSAAddCommand() *cobra.Command {
 	}, adminRole, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
 		output, err := s.loadDealing(ctx, arguments[0])
 		if err != nil {
+			return nil, err
+		}
+		if err := s.checkPlanIsCurrent(ctx, &output.Plan, arguments[0]); err != nil {
 			return nil, err
 		}
 		operation := &schema.AddRSARoot{RSADealing: output.Dealing}

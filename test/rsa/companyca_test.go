@@ -22,6 +22,20 @@ func issueRSACertificate(t *testing.T, cluster *harness.Cluster, instance string
 	return directory
 }
 
+// certifySuccessor adds a root under the company's CA in the directory first.
+func certifySuccessor(t *testing.T, cluster *harness.Cluster, first string) {
+	second := addRoot(t, cluster)
+	harness.Run(t, "openssl", "x509", "-req", "-in", second+"/request.csr", "-CA", first+"/issuing.pem", "-CAkey", first+"/issuing.key", "-days", "700",
+		"-copy_extensions", "copy", "-out", second+"/signed.pem").Expect(0)
+	runSeptet(cluster, "rsa", "certify", second, "--chain", second+"/signed.pem", "--chain", first+"/parents.pem").Expect(0)
+}
+
+func retireOldestRoot(t *testing.T, cluster *harness.Cluster) {
+	var roots []schema.RSARootReport
+	harness.Check(t, json.Unmarshal([]byte(runSeptet(cluster, "rsa", "list", "--json").Expect(0).Stdout), &roots))
+	runSeptet(cluster, "rsa", "retire", fmt.Sprint(roots[0].ID)).Expect(0)
+}
+
 func TestWorkloadsDoNotTrustTheCompanyCA(t *testing.T) {
 	t.Parallel()
 	harness.RequirePrograms(t, "openssl")
@@ -45,13 +59,8 @@ func TestWorkloadsDoNotTrustTheCompanyCA(t *testing.T) {
 	harness.Run(t, "openssl", "verify", "-crl_check_all", "-no-CApath", "-CAfile", retired+"/bundle.pem", "-CRLfile", lists,
 		"-untrusted", retired+"/cert.pem", retired+"/cert.pem").Expect(0)
 
-	second := addRoot(t, cluster)
-	harness.Run(t, "openssl", "x509", "-req", "-in", second+"/request.csr", "-CA", first+"/issuing.pem", "-CAkey", first+"/issuing.key", "-days", "700",
-		"-copy_extensions", "copy", "-out", second+"/signed.pem").Expect(0)
-	runSeptet(cluster, "rsa", "certify", second, "--chain", second+"/signed.pem", "--chain", first+"/parents.pem").Expect(0)
-	var roots []schema.RSARootReport
-	harness.Check(t, json.Unmarshal([]byte(runSeptet(cluster, "rsa", "list", "--json").Expect(0).Stdout), &roots))
-	runSeptet(cluster, "rsa", "retire", fmt.Sprint(roots[0].ID)).Expect(0)
+	certifySuccessor(t, cluster, first)
+	retireOldestRoot(t, cluster)
 	harness.WaitUntil(t, "workloads reject the retired root", func() error {
 		if checkTrust(t, cluster, retired, "--trust-rsa") == nil {
 			return fmt.Errorf("OpenSSL accepts %s", retired)

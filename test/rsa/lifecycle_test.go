@@ -178,3 +178,14 @@ func TestRotatedFROSTRootPermitsTheGrantedNames(t *testing.T) {
 		runSeptet(cluster, "root", "replace").Expect(0)
 	}
 }
+
+// The state has no fingerprint of a key that was retired under state version 4.
+func TestDealingRetiredBeforeTheRaiseCannotBeAddedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{StateVersion: 4})
+	retired := addRoot(t, cluster)
+	runSeptet(cluster, "root", "replace").Expect(0)
+	runSeptet(cluster, "parameters", "set", "--state-version", "5").Expect(0)
+	runSeptet(cluster, "rsa", "add", retired).Expect(exitInvalidInput, "prepare and deal again")
+	addRoot(t, cluster)
+}

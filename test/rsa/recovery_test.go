@@ -48,7 +48,8 @@ func checkHistory(t *testing.T, cluster *harness.Cluster, events ...*history.Eve
 func TestRSARootOutlastsAnAdminRecovery(t *testing.T) {
 	cluster := scenario.StartCluster(t, scenario.Options{})
 	grantExtraNames(cluster.Cluster, "--network=192.0.2.0/24") // The probe registers there.
-	runSeptet(cluster.Cluster, "rsa", "certify", addRoot(t, cluster.Cluster)).Expect(0)
+	dealing := addRoot(t, cluster.Cluster)
+	runSeptet(cluster.Cluster, "rsa", "certify", dealing).Expect(0)
 	waitForRoots(t, cluster.Cluster, "is active", "7 members have a share")
 	first, before := recordIssue(t, cluster.Cluster, "before", schema.IssuerRSA)
 
@@ -63,6 +64,7 @@ func TestRSARootOutlastsAnAdminRecovery(t *testing.T) {
 	harness.WaitUntil(t, "the recovery is planned", func() error { return cluster.RunSeptet("recover", "--out", request).Match(0) })
 	harness.WaitUntil(t, "the recovery is accepted", func() error { return cluster.RunSeptet("request", "submit", request).Match(0, "generation 1") })
 	cluster.EndOutage(scenario.AllReplicas...)
+	runSeptet(cluster.Cluster, "rsa", "add", dealing).Expect(exitInvalidInput, "before the recovery") // A recovery can drop a key's fingerprint.
 
 	// Without two others, nothing is signed unless the three recovered members sign.
 	waitForRoots(t, cluster.Cluster, "is active", "7 members have a share")

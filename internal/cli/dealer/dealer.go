@@ -31,6 +31,9 @@ type Plan struct {
 	Domain      string                `json:"domain"`
 	Members     []schema.Member       `json:"members"`
 	Permitted   schema.PermittedNames `json:"permitted_names"`
+	// StateVersion and Generation are the cluster's when the plan was prepared, or 0 if its program did not record them.
+	StateVersion uint16 `json:"state_version"`
+	Generation   uint64 `json:"generation"`
 }
 
 // Validate checks a Plan from a file.

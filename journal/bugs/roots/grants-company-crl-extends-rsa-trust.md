@@ -26,7 +26,8 @@ The anchor in a workload's bundle was the company's root. So nginx needed that C
 | Accept the extra root, and withhold it from other workloads | It would not do what the admins had asked, without telling them. |
 
 **Cost.** The CA must keep the requested subject and key identifier, or the two certificates would not be interchangeable. The dealer now derives the identifier with SHA-1, as most CAs do. A cluster that
-migrates from the company's CA needs a self-signed RSA root until that ends. An existing root gets the new anchor only by a new dealing.
+migrates from the company's CA needs a self-signed RSA root until that ends. An existing root gets the new anchor only by a new dealing, since the log lacks its self-signed certificate
+(`rsa.KnownBugRootOfStateVersion4KeepsTheCompanyAnchor`).
 
 No fix is possible for a trust store that no agent updates: with the company's root and no CRL, it has the same inputs before and after the retirement.
 
