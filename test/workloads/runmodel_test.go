@@ -58,7 +58,9 @@ func (m *claimModel) applyRandomStep() {
 	h, i := m.hosts[m.random.IntN(len(m.hosts))], m.instances[m.random.IntN(len(m.instances))]
 	address := fmt.Sprint("10.1.1.", m.step+1)
 	arguments := fmt.Sprintf("%s --instance i --address %s:80", i.service, address)
-	logStep := func(description string) { m.t.Logf("step %d, %s, %s: %s", m.step, filepath.Base(h.directory), i.service, description) }
+	logStep := func(description string) {
+		m.t.Logf("step %d, %s, %s: %s", m.step, filepath.Base(h.directory), i.service, description)
+	}
 	switch choice := m.random.IntN(10); {
 	case choice < 2:
 		logStep("restart the agent")
