@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -46,29 +47,28 @@ func (c *Config) getCommonFirstIndex() int64 {
 	return 0
 }
 
-// findUnavailableEnd returns the index after the last missing bundle, if 1 to f sources have pruned that bundle and no responsive
-// member stores it, or else 0. A loss of data may have left at most f members that have pruned. The source may lie, so the
-// entries before the result count as pruned only with an expiryProof.
+// findUnavailableEnd returns the index after the last missing bundle, if 1 to f sources have pruned that bundle, or else 0. A
+// loss of data may have left at most f members that have pruned. The source may lie, so the entries before the result count as
+// pruned only with an expiryProof.
 func (c *Config) findUnavailableEnd() int64 {
-	end, isPruned := c.Ledger.Log.FindMissingEnd(c.Ledger.Log.Size()), false
-	for _, source := range c.Peers.ListResponsiveMembers() {
-		if source.Announced.FirstIndex >= end {
-			isPruned = true
-		} else if source.Announced.MissingEnd != end {
-			return 0
-		}
-	}
-	if !isPruned || end <= c.getCommonFirstIndex() {
+	end := c.Ledger.Log.FindMissingEnd(c.Ledger.Log.Size())
+	hasPruned := func(source *peers.Peer) bool { return source.Announced.FirstIndex >= end }
+	if end <= c.getCommonFirstIndex() || !slices.ContainsFunc(c.Peers.ListResponsiveMembers(), hasPruned) {
 		return 0
 	}
 	return end
 }
 
 // mayAbandon reports whether the expired entries before end, a result of findUnavailableEnd, may be given up. They must
-// precede an admin recovery. A member that does not answer may store them, unless the admins accept its loss.
+// precede an admin recovery, and no member may store them. One that does not answer may, unless the admins accept its loss.
 func (c *Config) mayAbandon(end int64) bool {
 	if end == 0 || end > c.GetProgress().RecoveredSize {
 		return false
+	}
+	for _, source := range c.Peers.ListResponsiveMembers() {
+		if source.Announced.FirstIndex < end && source.Announced.MissingEnd != end {
+			return false
+		}
 	}
 	membership := c.GetChain().Latest()
 	requiredCount := len(membership.Members)

@@ -257,6 +257,24 @@ func TestRestoredMembersSkipAGapThatTwoSurvivorsHavePruned(t *testing.T) {
 	requireReplayFromSnapshot(t, lost[0])
 }
 
+// The liars claim to store the pruned entries, and serve none.
+func TestLiarsCannotBlockALosslessRecoveryOfAPrunedLog(t *testing.T) {
+	cluster, workload := bootPruningCluster(t)
+	survivors, liars, lost := cluster.Replicas[:2], cluster.Replicas[2:4], cluster.Replicas[4:]
+	require(t, cluster.RunUntil(time.Minute, "entries are pruned", func() bool {
+		return min(survivors[0].Node.Log().FirstIndex(), survivors[1].Node.Log().FirstIndex()) > 0
+	}))
+	raiseRetention(t, workload)
+	require(t, cluster.RunFor(time.Second/2))
+	cluster.Lie(liars, "deny-entries", "deny-pruning")
+	restartAsLearners(t, cluster, lost)
+	require(t, cluster.RunFor(10*time.Second))
+	if plan := recoverCluster(t, cluster, planner.Options{Abandoned: []string{liars[0].Name, liars[1].Name}}); plan.AcceptsLoss() {
+		t.Errorf("the plan has the lost size %d, expected no loss", plan.LostSize)
+	}
+	require(t, cluster.WaitUntilServing(time.Minute, lost...))
+}
+
 // The survivors withhold bundle 1 and announce that they have pruned it. The retention was raised before any
 // entry expired, so it is irrelevant that their snapshots become older than the retention in their own state.
 func TestLyingSurvivorsCannotMakeMembersPruneRetainedEntries(t *testing.T) {
