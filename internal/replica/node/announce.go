@@ -21,7 +21,7 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 }
 
 // boundCommittedSize returns a size that no committed head exceeds. That needs the executed sizes of so many voters that
-// the other members are no quorum. A liar among them can hide a head, as it can serve any old CRL itself.
+// the other members are no quorum. With f more, as while a quorum is heard, no liar among them can hide a head.
 func (n *Node) boundCommittedSize() (size int64, isKnown bool) {
 	var sizes []int64
 	if n.mayVote() {
@@ -38,7 +38,7 @@ func (n *Node) boundCommittedSize() (size int64, isKnown bool) {
 		return 0, false
 	}
 	slices.Sort(sizes)
-	return sizes[spareCount], true
+	return sizes[min(spareCount+membership.MaxFaulty(), len(sizes)-1)], true
 }
 
 func (n *Node) announceTo(id schema.MemberID) { n.peers.Send(id, n.buildAnnounce()) }

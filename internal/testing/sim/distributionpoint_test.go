@@ -77,6 +77,21 @@ func TestReplicaThatMissesARevocationStopsServingItsList(t *testing.T) {
 				return slices.Contains(minority, to) && (inner != nil || isType[*peermsg.Entries](outer) || isType[*peermsg.SnapshotPart](outer))
 			})
 		},
+		"lag behind liars": func(cluster *Cluster, minority []*Replica) {
+			cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+				outer, inner := decodePayload(payload)
+				announce, isAnnounce := outer.(*peermsg.Announce)
+				switch isLiar := slices.Contains(cluster.Replicas[:2], from); {
+				case to != minority[0]:
+				case isLiar && isAnnounce:
+					announce.Size = 0
+					payload = peermsg.Messages.Marshal(announce)
+				case isLiar || inner != nil || isType[*peermsg.Entries](outer) || isType[*peermsg.SnapshotPart](outer):
+					return nil
+				}
+				return [][]byte{payload}
+			}
+		},
 		"no signature": func(cluster *Cluster, minority []*Replica) {
 			dropSignatures(cluster, minority[0])
 		},
