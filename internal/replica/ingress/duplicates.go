@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
-	"github.com/lomafreight/septet/schema"
 )
 
 // All calls for one request take one turn, but each costs a reply, and a relayed one a signature if it is refused.
@@ -12,15 +11,16 @@ import (
 const maxDuplicates = 8
 
 // A duplicateSource is the share of an account or of a relay, or else one connection of an unenrolled key. Within
-// a relay's share, the request's author is a source of its own, which the relay's other hosts cannot use up.
+// a relay's share, the keys in the request are a source of their own, which the relay's other hosts cannot use up.
+// Those are the author's, and that of an enrolling host, whose token is the author.
 type duplicateSource struct {
 	share      admission.Payer
 	connection *Client
-	isAuthor   bool
+	isParty    bool
 }
 
 func (w *waiter) getDuplicateSource(encoded []byte) duplicateSource {
-	source := duplicateSource{share: getShare(w.payer), isAuthor: bytes.HasPrefix(encoded, append([]byte{schema.FormatVersion}, w.key[:]...))}
+	source := duplicateSource{share: getShare(w.payer), isParty: bytes.Contains(encoded, w.key[:])}
 	if source.share.Account == unenrolledAccount {
 		source.connection = w.client
 	}

@@ -89,3 +89,13 @@ func TestFullShareOfARelayRefusesNoOtherCaller(t *testing.T) {
 		t.Errorf("%d requests were forwarded and the relay has %d replies, expected 1 and 0", len(f.forwarded), len(f.replies))
 	}
 }
+
+// The author of an enrolment is its token, so the enrolling host calls with another key.
+func TestDuplicatesOfOtherHostsLeaveRoomForAnEnrollingHost(t *testing.T) {
+	f := newRelayFixture(t)
+	relay, enrolment := f.frontend.NewClient(getKey("relay-0")), f.Source.SignEnroll("new host").Marshal()
+	for id := range uint64(2 * maxDuplicates) {
+		_ = relay.SubmitRelayed(id, &protocol.RelayedSubmit{Host: getKey("host-0"), Request: enrolment}, f.recordReply) // The later calls are refused.
+	}
+	f.submitRelayed(relay, 2*maxDuplicates, "new host", enrolment)
+}

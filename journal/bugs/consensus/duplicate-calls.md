@@ -11,14 +11,13 @@
 | A relay | Three calls for each of 1,000 malformed requests | Throttled tickets were subtracted from a count of submissions. The load read 0 beside 100 honest requests, which shortens the leader's deadline and the replica's share of the window. |
 | A relay with a full share | A victim's request, for an unenrolled key | The charge to the author failed, and that refused the victim's own call too. |
 
-**Fix.** A share may add 8 calls to a submission, and a relay 8 more for the author. Cancelled calls keep counting, so no list grows. Only a submission's first ticket
+**Fix.** A share may add 8 calls to a submission, and a relay 8 more for the keys in the request. At first those 8 were only for its author, so another host behind the relay could use up the calls of an enrolling host, whose token is the author. Cancelled calls keep counting, so no list grows. Only a submission's first ticket
 counts toward the load. A request is refused for lack of room only if none of its callers has any.
 
 **Options that lost,** on paper. A limit for each connection: a host can open thousands. A limit for each submission: an attacker fills it first.
 A rate of signed refusals for each relay: one hostile host would use it up for all.
 
 **Left as they are.**
-- A host behind a relay that knows another's request, and is not its author, can make that relay's calls for it fail for other non-authors, such as an enrolling host. It then uses another relay or a replica.
 - A lying relay can name the author of any recent entry, and so get one threshold signature of it from each replica without a penalty. That stays within its turns.
 - Whoever's ticket leaves the queue first selects the signing lane, so an attacker's copy can move a request to the bulk lane.
 
