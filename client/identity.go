@@ -59,7 +59,11 @@ type Identity struct {
 
 // NewIdentity starts an Identity in the background. Call WaitForCredential before using it.
 func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
-	inner, err := c.inner.NewIdentity(blocking.IdentityConfig(config))
+	inner, err := c.inner.NewIdentity(blocking.IdentityConfig{
+		Name: config.Name, Address: config.Address, Ports: config.Ports, Aliases: config.Aliases, Labels: config.Labels,
+		Lifetime: config.Lifetime, Issuer: config.Issuer, ExtraNames: config.ExtraNames, TrustsRSA: config.TrustsRSA,
+		GenerateKey: config.GenerateKey, Stored: config.Stored, OnIssue: config.OnIssue, DiscardCredential: config.DiscardCredential,
+	})
 	if err != nil {
 		return nil, err
 	}

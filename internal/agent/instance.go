@@ -6,6 +6,7 @@ import (
 	"crypto"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,6 +136,7 @@ func (i *instance) start(ctx context.Context, predecessor *instance) {
 	settings := blocking.IdentityConfig{
 		Name:              service.InstanceName(),
 		GenerateKey:       func() (crypto.Signer, error) { return blocking.GenerateKey(service.KeyType) },
+		HasSlowKeys:       strings.HasPrefix(service.KeyType, "rsa"),
 		Ports:             service.ListPorts(),
 		Aliases:           service.Aliases,
 		Lifetime:          service.Lifetime.Duration,

@@ -64,7 +64,7 @@ func (i *instance) getWorkloadState() (workloadapi.State, <-chan struct{}) {
 	}
 	state := workloadapi.State{
 		Credential: current.credential, RevocationList: current.revocationList, Bundle: current.bundle,
-		Err: i.getRequestError(), IsConfirmingList: current.isConfirmingList,
+		Err: i.getRequestError(), IsConfirmingList: current.isConfirmingList, ClockLead: i.agent.client.GetClockLead(),
 	}
 	// The state file's bundle may be older than the one that the workload had before the restart.
 	if list := current.revocationList; !i.hasRestoredRoots && (list == nil || list.Receipt == nil || current.isConfirmingList) {

@@ -93,3 +93,14 @@ func TestJWTBundleIsAStandardKeySet(t *testing.T) {
 		t.Errorf("the key set is %s, expected a key without the use jwt-svid", keySet)
 	}
 }
+
+func TestCertificateExpiresByTheClockOfTheCluster(t *testing.T) {
+	state := makeValidState()
+	state.Credential.Leaf.NotAfter = time.Now().Add(-time.Hour)
+	for lead, isServed := range map[time.Duration]bool{time.Minute: false, 2 * time.Hour: true} {
+		state.ClockLead = lead
+		if err := checkCredential(schema.InstanceName{}, state); (err == nil) != isServed {
+			t.Errorf("a lead of %v gives error %v, expected none: %t", lead, err, isServed)
+		}
+	}
+}

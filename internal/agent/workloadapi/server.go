@@ -79,7 +79,11 @@ type State struct {
 	IsConfirmingList bool
 	// IsStarting says that the agent is reading the instance's files, for a bounded time. The other fields are then zero.
 	IsStarting bool
+	// ClockLead is by how much the wall clock is ahead of the cluster's, which has dated Credential.
+	ClockLead time.Duration
 }
+
+func (s *State) estimateTime() time.Time { return time.Now().Add(-s.ClockLead) }
 
 // A service answers the WIT calls with the code Unimplemented.
 type service struct {
@@ -150,8 +154,8 @@ func watchCaller(ctx context.Context, index *Index, observe func([]Instance, []S
 func startExpiryTimer(states []State) <-chan time.Time {
 	delay := time.Duration(math.MaxInt64)
 	for _, state := range states {
-		if state.Credential != nil && !time.Now().After(state.Credential.Leaf.NotAfter) {
-			delay = min(delay, time.Until(state.Credential.Leaf.NotAfter)+time.Millisecond)
+		if now := state.estimateTime(); state.Credential != nil && !now.After(state.Credential.Leaf.NotAfter) {
+			delay = min(delay, state.Credential.Leaf.NotAfter.Sub(now)+time.Millisecond)
 		}
 	}
 	return time.After(delay)
@@ -194,7 +198,7 @@ func checkCredential(name schema.InstanceName, state State) error {
 		return status.Errorf(codes.Unavailable, "%s has no certificate: %v", name, state.Err)
 	}
 	rejected := submit.FindRejection(state.Err)
-	switch err := revocation.CheckCertificate(state.RevocationList, name, state.Credential.Leaf, time.Now()); {
+	switch err := revocation.CheckCertificate(state.RevocationList, name, state.Credential.Leaf, state.estimateTime()); {
 	case err == nil:
 		return nil
 	case errors.Is(err, revocation.ErrRevoked):

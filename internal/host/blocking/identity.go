@@ -31,6 +31,8 @@ type IdentityConfig struct {
 	Stored            *renewal.Credential
 	OnIssue           func(*renewal.Credential)
 	DiscardCredential bool
+	// HasSlowKeys is that of renewal.IdentityConfig. Package client lacks it.
+	HasSlowKeys bool
 }
 
 // An Identity keeps one instance's certificate renewed and its endpoint registered. It is safe for concurrent use.
@@ -71,7 +73,7 @@ func (c *Client) newIdentity(config IdentityConfig, isExclusive bool) (*Identity
 	i.config.Stored, i.config.TrustsRSA = nil, config.TrustsRSA || config.Issuer == schema.IssuerRSA
 	settings := renewal.IdentityConfig{
 		Name: config.Name, Aliases: config.Aliases, Lifetime: config.Lifetime, GenerateKey: config.GenerateKey, Stored: config.Stored, DiscardCredential: config.DiscardCredential,
-		UsesRSA: config.Issuer == schema.IssuerRSA, ExtraNames: config.ExtraNames, OnChange: i.changes.notifyAll,
+		UsesRSA: config.Issuer == schema.IssuerRSA, ExtraNames: config.ExtraNames, OnChange: i.changes.notifyAll, HasSlowKeys: config.HasSlowKeys,
 	}
 	if config.GenerateKey == nil {
 		settings.GenerateKey = func() (crypto.Signer, error) { return GenerateKey("") }
@@ -165,4 +167,10 @@ func (i *Identity) WaitForCredential(ctx context.Context) (*renewal.Credential, 
 			return nil, fmt.Errorf("wait for a certificate for %s: %w", i.config.Name, err)
 		}
 	}
+}
+
+// GetClockLead returns by how much the wall clock is known to be ahead of the cluster's.
+func (c *Client) GetClockLead() time.Duration {
+	now := time.Now() // It precedes the estimate, so the result is 0 without a lead.
+	return max(0, now.Sub(c.core.Renewals.EstimateTime()))
 }

@@ -97,7 +97,7 @@ func (i *Identity) getTLSCertificate() (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := revocation.CheckCertificate(list, i.config.Name, credential.Leaf, time.Now()); err != nil {
+	if err := revocation.CheckCertificate(list, i.config.Name, credential.Leaf, i.client.core.Renewals.EstimateTime()); err != nil {
 		return nil, errors.Join(err, i.Err())
 	}
 	return BuildTLSCertificate(credential), nil

@@ -30,6 +30,8 @@ type IdentityConfig struct {
 	ExtraNames []string
 	// GenerateKey runs off the loop, and returns the key for each certificate.
 	GenerateKey func() (crypto.Signer, error)
+	// HasSlowKeys says that GenerateKey takes long, as for RSA.
+	HasSlowKeys bool
 	// Stored is a verified credential from an earlier run. It is ignored if it is for another name or key.
 	Stored *Credential
 	// DiscardCredential gives each credential only to OnIssue.
@@ -60,7 +62,9 @@ const (
 	// idle lasts until the renewal is due.
 	idle identityState = iota
 	queued
-	// requesting covers the generation of the key and the request.
+	// generating lasts while a slow key is queued or being generated.
+	generating
+	// requesting covers the generation of any other key, and the request.
 	requesting
 	// delivering lasts while OnIssue has the new credential.
 	delivering
@@ -79,6 +83,8 @@ type Identity struct {
 	scope              *sched.Scope
 	member, queueEntry *list.Element
 	failureCount       int
+	// slowKey, unless nil, is for the next request.
+	slowKey *generatedKey
 	// onClosed holds the callbacks of Close that wait for the running update.
 	onClosed []func()
 }
@@ -136,7 +142,7 @@ func (i *Identity) Err() error { return i.current.Load().err }
 func (i *Identity) GetUsableCredential() (*Credential, error) {
 	current := i.current.Load()
 	held, isConfirming := i.set.config.Revocations.GetState()
-	if c := current.credential; c != nil && revocation.CheckCertificate(held, i.config.Name, c.Leaf, i.set.env.WallTime()) == nil {
+	if c := current.credential; c != nil && revocation.CheckCertificate(held, i.config.Name, c.Leaf, i.set.EstimateTime()) == nil {
 		if !isConfirming {
 			return c, nil
 		}
@@ -153,7 +159,7 @@ func (i *Identity) GetUsableCredential() (*Credential, error) {
 func (i *Identity) IsRenewalDue() bool {
 	current, head := i.current.Load(), i.set.config.Trust.GetHead()
 	isDueAtHead := head != nil && (head.Seal.Time.Time().After(current.renewalTime) || head.Size > current.serial && head.Seal.Time.Time().Before(current.notBefore))
-	return i.set.env.Now() >= current.renewAt || isDueAtHead || current.isEndedBy(i.set.config.Revocations.GetList())
+	return i.set.env.Now() >= current.renewAt || isDueAtHead || i.set.isExpiredByClockStep(current) || current.isEndedBy(i.set.config.Revocations.GetList())
 }
 
 // HasValidCertificate reports whether the latest certificate is neither expired, nor revoked, nor of a retired root.
@@ -203,6 +209,8 @@ func (i *Identity) Close(done func()) {
 		return
 	case queued:
 		i.set.queue.Remove(i.queueEntry)
+	case generating:
+		i.set.keyQueue.Remove(i.queueEntry) // This has no effect once the generation has started.
 	}
 	i.setState(closed, nil)
 	done()

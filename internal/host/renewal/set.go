@@ -1,11 +1,12 @@
 // Package renewal obtains certificates, and keeps those of a host's identities renewed.
 //
 // Invariants: an identity has at most one update running, never gives up, and needs no valid certificate to get the
-// next. A wrong local clock neither delays nor repeats a renewal. An identity that waits for its turn holds no key.
+// next. A wrong local clock neither delays nor repeats a renewal. An identity that waits for its turn holds no key, unless that is slow to generate.
 package renewal
 
 import (
 	"container/list"
+	"sync/atomic"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -38,6 +39,11 @@ type Set struct {
 	members, queue list.List
 	runningCount   int
 	dispatch       sched.DeferredCall
+	// keyQueue holds each *Identity in the state generating, until it is one of generationCount.
+	keyQueue        list.List
+	generationCount int
+	// clock is that of the latest certificate, or nil.
+	clock atomic.Pointer[clockSample]
 	// idle is published when runningCount falls to 0.
 	idle       sched.Event[struct{}]
 	isScanning bool

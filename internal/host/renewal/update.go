@@ -52,6 +52,11 @@ func (i *Identity) startUpdate() {
 		i.set.releaseSlot()
 		return
 	}
+	if i.config.HasSlowKeys && i.slowKey == nil {
+		i.set.queueKeyGeneration(i)
+		i.set.releaseSlot()
+		return
+	}
 	startedAt := i.set.env.Now()
 	i.setState(requesting, i.newUpdateScope())
 	i.renewCertificate(func(err error) { i.finishUpdate(startedAt, err) })
@@ -110,14 +115,16 @@ func (i *Identity) renewCertificate(done func(error)) {
 		issue = i.issueWithoutEndpoint
 	}
 	var key crypto.Signer
+	generateKey, start := i.takeKeyGenerator(), i.set.readClocks()
 	fail := func(_ struct{}, err error) { done(err) }
 	env.Compute(i.set.env, sched.Urgent, func() (_ []byte, err error) {
-		if key, err = i.config.GenerateKey(); err != nil {
+		if key, err = generateKey(); err != nil {
 			return nil, fmt.Errorf("generate a key: %w", err)
 		}
 		return EncodePublicKey(key.Public())
 	}, env.Then(fail, func(publicKeyInfo []byte) {
 		issue(i.scope, publicKeyInfo, env.Then(fail, func(certificate *Certificate) {
+			i.set.sampleClock(start, certificate)
 			i.deliverCredential(&Credential{Certificate: *certificate, Key: key}, func() { done(nil) })
 		}))
 	}))

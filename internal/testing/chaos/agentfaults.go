@@ -134,7 +134,6 @@ func (e *episode) runWrongHostClocks(ctx context.Context) error {
 		clock := &history.Event{Kind: history.KindClock, Start: history.Now(), Offset: offset}
 		degraded := &history.Event{Kind: history.KindDegraded, Start: clock.Start, Text: "all replicas' clocks step"}
 		e.printProgress("  all replicas have the clock offset %v", offset)
-		e.areHostsAhead.Store(offset < 0)
 		var err error
 		for _, name := range e.replicaNames {
 			err = errors.Join(err, e.writeLiarFile(name, clockOffsetFile, offset.String()))

@@ -58,8 +58,6 @@ type cluster struct {
 	network           *network
 	// forwardsDatagrams opens the replicas' ports for UDP.
 	forwardsDatagrams bool
-	// areHostsAhead is set while the replicas' clocks are behind.
-	areHostsAhead atomic.Bool
 	// observer is the runner's own client, which no partition affects.
 	observer *client.Client
 	// canLie holds the replicas that run as `septet-fleet liar`, which is honest until told otherwise.

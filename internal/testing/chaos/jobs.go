@@ -73,9 +73,6 @@ func (j *job) stop(kills bool) error {
 
 // recordJob runs a short job, with either issuer and either lifetime.
 func (w *workloadRecorder) recordJob(ctx context.Context, random *rand.Rand) {
-	if w.areHostsAhead.Load() {
-		return // `septet run` waits for a certificate that is valid by the host's clock.
-	}
 	i := instance{
 		service: jobService, id: fmt.Sprint("job-", random.Uint32()), address: drawAddress(random),
 		issuer: drawElement(random, "", "rsa"), lifetime: drawElement(random, 0, shortLifetime),

@@ -163,9 +163,6 @@ func getPublicKeyInfo(privateKey []byte) ([]byte, error) {
 }
 
 func (w *workloadRecorder) recordWorkloadAPICall(ctx context.Context, event *history.Event, call func(context.Context, workload.SpiffeWorkloadAPIClient) error) {
-	if w.areHostsAhead.Load() {
-		return // The API refuses a certificate that has expired by the host's clock.
-	}
 	w.recordCall(ctx, event, func(ctx context.Context) error {
 		connection, err := grpc.NewClient("unix://"+w.getSocket("workload"), grpc.WithTransportCredentials(insecure.NewCredentials()))
 		if err != nil {
