@@ -59,7 +59,6 @@ killed one, and paused the others 6 and 12 s later. None of 166,720 lookups was 
 
 ## Not done
 
-A killed relay stays listed until its lease ends or its host is revoked, and its resolvers try it again after each penalty.
 A host does not use the relays of another datacenter.
 
 ## The rules as built

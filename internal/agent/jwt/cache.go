@@ -62,7 +62,7 @@ func (e *entry) getTimeLeft() time.Duration {
 
 // computeLocalExpiry returns the local time at which token expires, given that its request lasted from start to end.
 func computeLocalExpiry(token *blocking.JWT, start, end time.Time) time.Time {
-	timeLeft := token.Expiry.Sub(token.HeadTime)
+	timeLeft := min(token.Expiry.Sub(token.HeadTime), token.Expiry.Sub(token.IssuedAt)) // The clocks may have been set back before the head.
 	// The backdating of the token is the skew that a leader's clock may have, so a local clock is wrong only beyond it.
 	if start.Sub(token.HeadTime) > token.HeadTime.Sub(token.IssuedAt) {
 		return start.Add(timeLeft)
@@ -94,7 +94,8 @@ func (c *Cache) GetToken(ctx context.Context, name schema.InstanceName, audience
 		e.finished = make(chan struct{})
 		go c.renewToken(context.WithoutCancel(ctx), e, name, audiences)
 	}
-	if finished := e.finished; finished != nil {
+	// The token may end during the short wait, and the caller then waits for the result of the request.
+	for finished := e.finished; finished != nil && finished == e.finished && ctx.Err() == nil; {
 		var timeout <-chan time.Time
 		if isUsable() {
 			timeout = time.After(min(renewalWaitTimeout, e.getTimeLeft()/2))
@@ -106,6 +107,9 @@ func (c *Cache) GetToken(ctx context.Context, name schema.InstanceName, audience
 		case <-ctx.Done():
 		}
 		c.mutex.Lock()
+		if isUsable() {
+			break
+		}
 	}
 	switch {
 	case isUsable():

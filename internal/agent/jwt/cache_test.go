@@ -121,3 +121,30 @@ func TestInstanceHasABoundedNumberOfTokens(t *testing.T) {
 		f.requireToken(fmt.Sprint(maxTokensPerInstance+1), nil, "further")
 	})
 }
+
+func TestTokenLastsAtMostItsLifetimeIfTheClocksAreSetBackBeforeItsReceipt(t *testing.T) {
+	now := time.Now()
+	token := &blocking.JWT{IssuedAt: now.Add(7 * time.Hour), Expiry: now.Add(7*time.Hour + time.Minute), HeadTime: now.Add(-7 * time.Hour)}
+	if timeLeft := computeLocalExpiry(token, now, now).Sub(now); timeLeft > time.Minute {
+		t.Errorf("the token is served for %v, expected at most its lifetime", timeLeft)
+	}
+}
+
+// The bundle loses the key during the wait, which has the effect of a timer that fires after the token's expiry.
+func TestCallerWaitsForTheRenewalOfATokenThatEndsDuringItsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.requireToken("1", nil, "a")
+		time.Sleep(40 * time.Second)
+		f.Cache.issueJWT = func(context.Context, schema.InstanceName, []string) (*blocking.JWT, error) {
+			f.mutex.Lock()
+			f.bundle.JWTKeys[0].ID = 2
+			f.mutex.Unlock()
+			time.Sleep(2 * renewalWaitTimeout)
+			now := time.Now()
+			return &blocking.JWT{Token: "2", Key: 2, IssuedAt: now, Expiry: now.Add(time.Minute), HeadTime: now}, nil
+		}
+		f.requireToken("2", nil, "a")
+		time.Sleep(2 * renewalWaitTimeout)
+	})
+}

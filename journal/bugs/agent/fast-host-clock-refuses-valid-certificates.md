@@ -16,3 +16,7 @@ After a forward step, calls fail until the next scan and renewal, about 5 s. TLS
 
 **Tests.** `renewal.TestCertificateIsUsableUntilItExpiresByTheClockOfTheCluster`, `workloadapi.TestCertificateExpiresByTheClockOfTheCluster`.
 The scenario records those calls again.
+
+**Two more faults** showed in its first run, both in the JWT cache. A token whose receipt was dated after the replicas' clocks had been set back was
+served for hours; its time is now capped at its lifetime. A token that expired during the short wait for its successor failed the call; the caller
+now waits for the request. The tests are in `internal/agent/jwt/cache_test.go`.
