@@ -32,6 +32,13 @@ func (h *Host) ChangeInstance(scope *sched.Scope, operation schema.Operation, do
 	sendOperation(h, scope, operation, h.Submitter.Execute, func(result *submit.Result) *schema.Receipt { return result.Receipt }, done)
 }
 
+// SubmitSigned commits a signed request. One that ChangeInstance has signed keeps its effect, as if that call had committed it.
+func (h *Host) SubmitSigned(scope *sched.Scope, request *schema.Request, done func(*schema.Receipt, error)) {
+	h.Endpoints.SubmitCall(scope, request, func(scope *sched.Scope, done func(*schema.Receipt, error)) {
+		h.Submitter.Execute(scope, submit.Request{Signed: request}, env.Then(done, func(result *submit.Result) { done(result.Receipt, nil) }))
+	}, done)
+}
+
 // IssueCertificate is ChangeInstance for an Issue.
 func (h *Host) IssueCertificate(scope *sched.Scope, issue *schema.Issue, done func(*renewal.Certificate, error)) {
 	sendOperation(h, scope, issue, h.Renewals.Issue, getCertificateReceipt, done)

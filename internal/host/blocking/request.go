@@ -19,7 +19,7 @@ func (c *Client) Prepare(ctx context.Context, operation schema.Operation, validi
 
 // Submit commits a signed request and returns its verified receipt.
 func (c *Client) Submit(ctx context.Context, request *schema.Request) (*schema.Receipt, error) {
-	return c.execute(ctx, submit.Request{Signed: request})
+	return Await(ctx, c, func(scope *sched.Scope, done func(*schema.Receipt, error)) { c.core.SubmitSigned(scope, request, done) })
 }
 
 // SubmitOnce is Submit for a request that nobody submits again. It cancels a rejected one with the key of its author.
