@@ -225,7 +225,8 @@ func (k *keyState) checkKeys(control *schema.ControlRecord) error {
 	case k.Sharing.ID > k.LastCeremonyID || slices.Max(k.Sharing.Roots) > roots.LastRootID:
 		return fmt.Errorf("sharing %d follows the last ceremony %d, or has the key of an unknown root", k.Sharing.ID, k.LastCeremonyID)
 	case !slices.EqualFunc(k.Sharing.Holders(), control.Members, func(id schema.MemberID, member schema.Member) bool { return id == member.ID }):
-		return fmt.Errorf("sharing %d has the holders %v, expected the members", k.Sharing.ID, k.Sharing.Holders())
+		return fmt.Errorf("sharing %d has the holders %v, expected the members; "+
+			"if a change of the members is lost, run `septet recover` on a host that has seen it, whose epoch chain has them", k.Sharing.ID, k.Sharing.Holders())
 	case control.Authority != nil && k.Sharing.GetLogGroup().PublicKey != control.Authority.LogKey:
 		return fmt.Errorf("sharing %d has another log key than the authority", k.Sharing.ID)
 	}
