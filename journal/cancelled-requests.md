@@ -12,14 +12,14 @@ After a rejection that a later state could reverse, the client commits `CancelRe
 | The cancellation | Means | The call returns |
 |---|---|---|
 | commits | The request has no entry, and is superseded from now on. | the original rejection |
-| is unauthorized | The request has no entry, and the key is retired, an ended token, or unknown. | the original rejection |
+| is unauthorized | The request has no entry, and the key is retired, an ended token, unknown, or of another role than an operation of the admins needs. | the original rejection |
 | is a conflict | The request has committed, or has expired. | the result of sending the request again |
 | fails otherwise | | an unknown outcome, with the rejection's reason |
 
 **An author that cannot log.** Anybody can make keys, so an unknown one must add no entry. A retired key and an ended token never return. An unknown key could be
 registered later, so a registration supersedes the requests that the key has signed before, by their sequence numbers. The client signs such a request again, as after any
 other change that it has not seen. An ended token can repeat the enrolment of a registered host key, so that key's registration supersedes it too.
-The state keeps a registration for an hour, and it covers only requests that expire before then. So it spares request files with the default validity.
+The state keeps a registration for an hour, and it covers only requests that expire before then. So it spares an admin's request file with the default validity, but not an operator's, which lasts an hour at most.
 
 **Why one correct refusal suffices.** A replica judges no request by a state older than its author's head. If a correct one finds the request uncommitted and the key
 unknown, then any registration follows that head, and supersedes the request.
@@ -46,7 +46,7 @@ All on paper.
 ## Cost
 
 A reported rejection takes one commit, or one more round of refusals, and adds an entry that names the instance. It no longer waits 5 s for a silent replica.
-A cancellation has the priority of an issuance, so 100,000 hosts that are all refused without end add 10,000 entries a second at most.
+A cancellation of a control operation has that priority, and only an admin or a member can log one. Any other has the priority of an issuance, so 100,000 hosts that are all refused without end add 10,000 entries a second at most.
 Each registration keeps a record of 24 bytes for an hour. A request costs two more lookups if a key was registered or a request cancelled since its author's head.
 
 A call stops waiting for a quota if its next attempt would leave less than a second to cancel. Before state version 5, and for a client that has

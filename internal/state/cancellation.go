@@ -110,8 +110,8 @@ func (t *transaction) planCancelRequest(request *VerifiedRequest, o *schema.Canc
 	if len(request.Approvals) > 0 {
 		return nil, schema.Refuse(schema.Malformed, "request has %d approvals, expected none", len(request.Approvals))
 	}
-	if author := loadPrincipal(t.records, request.Author); author.Role <= roleRetired && !t.isTokenUsable(request.Author) {
-		return nil, refuseAuthor(request, author, "a host, an operator, an admin or a usable join token")
+	if refusal := t.checkCancellingAuthor(request, o); refusal != nil {
+		return nil, refusal
 	}
 	if validity := o.Expiry - t.seal.Age; validity > schema.MaxValidity {
 		return nil, schema.Refuse(schema.Conflict, "the cancelled request expires %v after the log's age, expected at most %v", validity, schema.MaxValidity)
@@ -124,6 +124,28 @@ func (t *transaction) planCancelRequest(request *VerifiedRequest, o *schema.Canc
 		t.storeKeyActivity(request.Author, activity)
 		t.storeRecord(makeCancellationKey(request.Author, o.ID, o.Expiry), &committedRequest{t.getNextIndex()})
 	}, nil
+}
+
+// checkCancellingAuthor refuses an author whose request no later state accepts, unless that has registered its key.
+func (t *transaction) checkCancellingAuthor(request *VerifiedRequest, o *schema.CancelRequest) *schema.Refusal {
+	switch author := loadPrincipal(t.records, request.Author); {
+	case o.IsControl && author.Role != roleAdmin && author.Role != roleMember:
+		return refuseAuthor(request, author, "an admin or a member")
+	case author.Role <= roleRetired && !t.mayTokenEnrol(request.Author):
+		return refuseAuthor(request, author, "a host, an operator, an admin or a usable join token")
+	default:
+		return nil
+	}
+}
+
+// mayTokenEnrol reports whether the token with key may enrol a host in this state or a later one. The admins can restore
+// the scope of its author, but neither a retired author nor a deleted group.
+func (t *transaction) mayTokenEnrol(key schema.PublicKey) bool {
+	record, found := loadToken(t.records, key)
+	if !found || record.checkUsable(t.seal.Age) != nil || t.loadGrant(record.Group).selectGeneration(record.GroupGeneration).Deleted {
+		return false
+	}
+	return loadPrincipal(t.records, record.Author).isOperatorOrAdmin()
 }
 
 // checkUncommitted refuses o unless the state shows that its request has no entry.

@@ -105,3 +105,44 @@ func TestCancellationsHaveAQuotaAndLeaveNoRecord(t *testing.T) {
 	_, found := h.getView().records.Get(makeCancellationKey(requests[0].Author, cancellation.ID, cancellation.Expiry))
 	requireEqual(t, "presence of the cancellation's record", found, false)
 }
+
+func TestAdminCancelsAControlRequestWithoutCertifiedMembers(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, useLatestVersion)
+	rejected := h.sign("admin1", &schema.ChangeMembership{Remove: []string{"r7"}})
+	h.refuse(schema.Unauthorized, "admins have signed", rejected)
+	h.accept(h.signCancellation("admin1", rejected))
+	rejected.Approve(h.hash, h.keys[h.deriveKey("admin2")])
+	h.refuse(schema.Superseded, "has cancelled", rejected)
+}
+
+func TestHostCannotCancelWithControlPriority(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	rejected := h.sign("h1", &schema.ChangeMembership{Remove: []string{"r7"}})
+	h.refuse(schema.Unauthorized, "an admin", rejected)
+	h.refuse(schema.Unauthorized, "an admin", h.signCancellation("h1", rejected))
+}
+
+func TestTokenCancelsOnlyWhileItsSourcesCanAuthorizeIt(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	setOperator := func(services ...string) {
+		h.accept(h.signAsAdmins(&schema.SetOperator{Operator: "team", Key: h.deriveKey("team"), Services: services}))
+	}
+	signCancellation := func(token string) *schema.Request { return h.signCancellation(token, h.signEnroll(token, "h9", "h9")) }
+	setOperator("team-*")
+	for _, group := range []string{"kept", "deleted"} {
+		h.accept(h.sign("team", &schema.SetGroup{Group: group, Grant: makeGrant("team-*")}))
+		h.accept(h.sign("team", h.makeToken(group, group, 1)))
+	}
+	h.accept(h.sign("team", &schema.DeleteGroup{Group: "deleted"}))
+	h.refuse(schema.Unauthorized, "usable join token", signCancellation("deleted"))
+	h.accept(h.sign("team", &schema.SetGroup{Group: "deleted", Grant: makeGrant("team-*")}))
+	h.refuse(schema.Unauthorized, "usable join token", signCancellation("deleted"))
+
+	setOperator("other-*") // The admins can restore the scope, which would admit a kept request.
+	h.accept(signCancellation("kept"))
+	h.accept(h.signAsAdmins(&schema.SetOperator{Operator: "team"}))
+	h.refuse(schema.Unauthorized, "usable join token", signCancellation("kept"))
+}

@@ -230,7 +230,7 @@ func (d *decoder) readOperation(r *request) {
 	case 33: // SetAdmins
 		d.readAdmins()
 	case tagCancelRequest:
-		r.cancelledID, _, _ = d.readHash(), d.readInt64(), d.readInstanceName()
+		r.cancelledID, _, _, _ = d.readHash(), d.readInt64(), d.readInstanceName(), d.readPresence()
 	case 6, 37: // RenewEnrolment, RefreshShares
 	case tagReplaceRoot:
 	case 39, 55: // RotateRoot, ReportLostLifetime
