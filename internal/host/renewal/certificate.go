@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"time"
 	"strings"
 
 	"github.com/lomafreight/septet/internal/base/invalid"
@@ -112,6 +113,30 @@ func (c *Credential) matchesName(name schema.InstanceName) bool {
 	certifiedName, err := ParseInstanceName(c.Leaf)
 	publicKey, isComparable := c.Key.Public().(interface{ Equal(crypto.PublicKey) bool })
 	return err == nil && certifiedName == name && isComparable && publicKey.Equal(c.Leaf.PublicKey)
+}
+
+// exceedsLifetime reports whether a request for lifetime could shorten c. The cluster lengthens one below its minimum, so the
+// request in the receipt counts too. A lifetime of 0 sets no limit.
+func (c *Credential) exceedsLifetime(lifetime time.Duration) bool {
+	if lifetime == 0 || c.Leaf.NotAfter.Sub(c.Leaf.NotBefore) <= lifetime {
+		return false
+	}
+	requested := c.findRequestedLifetime()
+	return requested == 0 || requested > lifetime
+}
+
+// findRequestedLifetime returns 0 if the request named none, or c has no receipt.
+func (c *Credential) findRequestedLifetime() time.Duration {
+	if c.Receipt == nil {
+		return 0
+	}
+	parsed, _ := schema.ParseEntry(c.Receipt.Entry)
+	if entry, isCertificate := parsed.(*schema.CertificateEntry); isCertificate {
+		if issue, isIssue := entry.Request.Operation.(*schema.Issue); isIssue {
+			return issue.Lifetime
+		}
+	}
+	return 0
 }
 
 // matchesContents requires that c matches some instance.

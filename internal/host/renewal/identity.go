@@ -23,7 +23,7 @@ const minRenewalFraction, maxRenewalFraction = 0.4, 0.6
 type IdentityConfig struct {
 	Name    schema.InstanceName
 	Aliases []string
-	// Lifetime, unless 0, is the one to request. A stored credential with a longer one is renewed at once.
+	// Lifetime, unless 0, is the one to request. A stored credential that was requested with a longer one, and has it, is renewed at once.
 	Lifetime time.Duration
 	// UsesRSA and ExtraNames are those of schema.Issue.
 	UsesRSA    bool
@@ -120,7 +120,7 @@ func (s *Set) Add(config IdentityConfig) *Identity {
 	if stored != nil && stored.matchesName(config.Name) {
 		i.setCredential(initial, stored)
 		i.trackCertificate(initial, stored, s.env.WallTime())
-		if config.Lifetime != 0 && initial.lifetime > config.Lifetime || !stored.matchesContents(&config) || s.config.Trust.ContainsLost(initial.position) {
+		if stored.exceedsLifetime(config.Lifetime) || !stored.matchesContents(&config) || s.config.Trust.ContainsLost(initial.position) {
 			initial.renewAt = 0
 		}
 	}
