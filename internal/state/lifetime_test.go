@@ -140,18 +140,28 @@ func TestGrantWithoutANamespaceCoversNoneWithOne(t *testing.T) {
 
 func TestLongestNamespacedServiceWorks(t *testing.T) {
 	t.Parallel()
-	h, label := newServingHarness(t, useVersion4), strings.Repeat("x", schema.MaxLabelLength)
+	label := strings.Repeat("x", schema.MaxLabelLength)
+	checkLongestService(newServingHarness(t, useVersion4), label, fmt.Sprintf("[{2.5.4.11 %s} {2.5.4.11 %[1]s.}]", label))
+	checkLongestService(newServingHarness(t), label, fmt.Sprintf("[{2.5.4.46 %s.%[1]s}]", label))
+}
+
+func checkLongestService(h *harness, label, expectedSubject string) {
 	service := label + "." + label
 	grant := makeGrant(service)
 	grant.Networks = append(grant.Networks, "fd00::/8")
 	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
-	requests := []*schema.Request{h.sign("h1", makeServiceIssue(service, label, "[fd00::1]:1"))}
+	signIssue := func(instance, address string) *schema.Request {
+		issue := makeServiceIssue(service, instance, address)
+		issue.AcceptsTerms = true
+		return h.sign("h1", issue)
+	}
+	requests := []*schema.Request{signIssue(label, "[fd00::1]:1")}
 	for index := range nametrie.SampleSize {
-		requests = append(requests, h.sign("h1", makeServiceIssue(service, fmt.Sprint("i", index), "10.0.0.1:1")))
+		requests = append(requests, signIssue(fmt.Sprint("i", index), "10.0.0.1:1"))
 	}
 	h.accept(requests...)
-	requireEqual(t, "unit names", fmt.Sprint(h.parseLeaf().Subject.OrganizationalUnit), fmt.Sprintf("[%s %[1]s.]", label))
-	requireEqual(t, "dual-stack services", len(nametrie.ListEndpoints(h.getView().Names(), nametrie.DualStackService)), 1)
+	requireEqual(h, "subject attributes", fmt.Sprint(h.parseLeaf().Subject.Names), expectedSubject)
+	requireEqual(h, "dual-stack services", len(nametrie.ListEndpoints(h.getView().Names(), nametrie.DualStackService)), 1)
 	h.accept(h.sign("h1", &schema.Release{Name: schema.InstanceName{Service: service, Instance: label}}))
 	h.follower = h.restoreMachine()
 	h.requireModelAgrees()

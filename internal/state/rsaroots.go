@@ -314,18 +314,19 @@ func (t *transaction) retireRSARoot(id schema.RSARootID) {
 	t.editRoots().retainRSARoots(isKept)
 }
 
-// retainRSAParents removes each extra root that is only in the chains of RSA roots that are not kept. Until now only the workloads
-// that trust RSA roots have had it, and through it every workload would trust the retired ones.
+// retainRSAParents removes each extra root in the chain of an RSA root that is not kept, unless it is on a kept root's path to its anchor.
+// Workloads would trust the retired root through it.
 func (t *transaction) retainRSAParents(isKept func(schema.RSARootID) bool) {
 	bundle := t.editBundle()
 	bundle.ExtraRoots = slices.DeleteFunc(bundle.ExtraRoots, func(extra schema.ExtraRoot) bool {
 		isAboveRetired := false
 		for _, root := range bundle.RSARoots {
-			if isInChain(extra, root) {
-				if isKept(root.ID) {
-					return false
-				}
+			switch {
+			case !isInChain(extra, root):
+			case !isKept(root.ID):
 				isAboveRetired = true
+			case !bytes.Contains(root.Chain[len(root.Chain)-1], t.cluster.getRoots().findRSAKey(root.ID).Dealing.Modulus): // Its anchor is a company's CA.
+				return false
 			}
 		}
 		return isAboveRetired && t.rules.AnchorsRSARoots

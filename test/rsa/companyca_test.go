@@ -72,12 +72,7 @@ func TestWorkloadsDoNotTrustTheCompanyCA(t *testing.T) {
 func TestCompanyCAOfAnEarlierRootReachesOnlyWorkloadsThatTrustRSA(t *testing.T) {
 	t.Parallel()
 	harness.RequirePrograms(t, "openssl")
-	cluster := harness.StartCluster(t, devcluster.Options{StateVersion: 4})
-	grantExtraNames(cluster)
-	dealing := addRoot(t, cluster)
-	harness.SignWithCompanyCA(t, dealing)
-	runSeptet(cluster, "rsa", "certify", dealing, "--chain", dealing+"/renamed.pem", "--chain", dealing+"/parents.pem").Expect(0)
-	waitForRoots(t, cluster, "is active")
+	cluster, dealing := startClusterWithEarlierRoot(t)
 	runSeptet(cluster, "root", "add", "company", "--cert", dealing+"/root.pem", "--no-crl").Expect(0)
 	harness.WaitUntil(t, "the bundle has the extra root", func() error { return runSeptet(cluster, "root", "list").Match(0, "company") })
 	certificate := issueRSACertificate(t, cluster, "s1")
@@ -85,4 +80,32 @@ func TestCompanyCAOfAnEarlierRootReachesOnlyWorkloadsThatTrustRSA(t *testing.T) 
 	if checkTrust(t, cluster, certificate) == nil {
 		t.Error("a workload that has not asked for the RSA roots accepts their certificate")
 	}
+}
+
+// nginx needs the CRL of the issuing CA too, which is also in the chain of the successor.
+func TestIssuingCAOfAnEarlierRootRetiresWithIt(t *testing.T) {
+	t.Parallel()
+	harness.RequirePrograms(t, "openssl")
+	cluster, first := startClusterWithEarlierRoot(t)
+	runSeptet(cluster, "root", "add", "issuing", "--cert", first+"/issuing.pem", "--no-crl").Expect(0)
+	retired := issueRSACertificate(t, cluster, "s1")
+	runSeptet(cluster, "parameters", "set", "--state-version", "5").Expect(0)
+	certifySuccessor(t, cluster, first)
+	retireOldestRoot(t, cluster)
+	harness.WaitUntil(t, "workloads reject the retired root", func() error {
+		roots := harness.WriteFile(t, t.TempDir()+"/roots.pem", runSeptet(cluster, "cert", "root", "--trust-rsa").Expect(0).Stdout)
+		// As in Go and Java, each certificate of the bundle is an anchor.
+		return harness.Run(t, "openssl", "verify", "-partial_chain", "-no-CApath", "-CAfile", roots, "-untrusted", retired+"/cert.pem", retired+"/cert.pem").Match(2, "unable to get")
+	})
+}
+
+// startClusterWithEarlierRoot returns a cluster of state version 4, and the directory of its active root under a company's CA.
+func startClusterWithEarlierRoot(t *testing.T) (cluster *harness.Cluster, dealing string) {
+	cluster = harness.StartCluster(t, devcluster.Options{StateVersion: 4})
+	grantExtraNames(cluster)
+	dealing = addRoot(t, cluster)
+	harness.SignWithCompanyCA(t, dealing)
+	runSeptet(cluster, "rsa", "certify", dealing, "--chain", dealing+"/renamed.pem", "--chain", dealing+"/parents.pem").Expect(0)
+	waitForRoots(t, cluster, "is active")
+	return cluster, dealing
 }

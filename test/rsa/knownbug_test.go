@@ -3,7 +3,6 @@ package rsa
 import (
 	"testing"
 
-	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/test/harness"
 )
 
@@ -12,12 +11,7 @@ import (
 func TestKnownBugRootOfStateVersion4KeepsTheCompanyAnchor(t *testing.T) {
 	t.Parallel()
 	harness.RequirePrograms(t, "openssl")
-	cluster := harness.StartCluster(t, devcluster.Options{StateVersion: 4})
-	grantExtraNames(cluster)
-	first := addRoot(t, cluster)
-	harness.SignWithCompanyCA(t, first)
-	runSeptet(cluster, "rsa", "certify", first, "--chain", first+"/signed.der", "--chain", first+"/parents.pem").Expect(0)
-	waitForRoots(t, cluster, "is active")
+	cluster, first := startClusterWithEarlierRoot(t)
 	retired := issueRSACertificate(t, cluster, "s1")
 	certifySuccessor(t, cluster, first)
 	runSeptet(cluster, "parameters", "set", "--state-version", "5").Expect(0)

@@ -17,7 +17,8 @@ The anchor in a workload's bundle was the company's root. So nginx needed that C
   cannot read back a stored chain whose top CA is not in its bundle, so the command waits for the raise.
 - `root add` refuses a CA above such a root, and `rsa certify` a chain below an extra root.
 - For a root with the old anchor, the extra root is still accepted, and goes only to the workloads that trust RSA roots. That needs no state version. From version 5 the state removes it when the last RSA root
-  below it retires, since every workload would get it then.
+  below it retires, since every workload would get it then. A successor with its own anchor does not count: an independent tester found that its chain kept the company's issuing CA
+  in the bundle, through which clients that take every certificate there as an anchor accepted the retired root (`rsa.IssuingCAOfAnEarlierRootRetiresWithIt`).
 
 | Option | Why it lost |
 |---|---|
