@@ -24,7 +24,8 @@ func newSafeToStopCommand() *cobra.Command {
 		Use:   "safe-to-stop [MEMBER...]",
 		Short: "Wait until the other members can carry the cluster",
 		Long: "Safe-to-stop exits with 0 once a quorum and --spare more members would remain, each of which\n" +
-			"has no impairment, and is heard to vote by a quorum. It exits with 1 at --timeout.\n" +
+			"has no impairment, and is heard to vote by a quorum. The same goes for the holders of each RSA\n" +
+			"root and JWT key. It exits with 1 at --timeout.\n" +
 			"If --config is a replica.toml, MEMBER defaults to that replica. It takes no lock, so\n" +
 			"restart members from one script.",
 		Example: "  septet replica safe-to-stop r3 --timeout 5m\n" +
@@ -50,10 +51,14 @@ func newSafeToStopCommand() *cobra.Command {
 			if err := printResult(command, verdict, formatStopVerdict(stopping, verdict)); err != nil || verdict.Safe {
 				return err
 			}
-			if len(verdict.Healthy) >= verdict.Quorum {
+			switch {
+			case len(verdict.Healthy) >= verdict.RequiredCount:
+				return errors.New("a quorum would remain, but an RSA key or a pending membership needs more members")
+			case len(verdict.Healthy) >= verdict.Quorum:
 				return fmt.Errorf("a quorum would remain, with too few spares; --spare %d accepts that", len(verdict.Healthy)-verdict.Quorum)
+			default:
+				return errors.New("no quorum would remain")
 			}
-			return errors.New("no quorum would remain")
 		},
 	}
 	command.Flags().Uint8Var(&spareCount, "spare", 1, "`count` of healthy members that must remain beyond the quorum, as far as the cluster has them")

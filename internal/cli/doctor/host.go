@@ -133,9 +133,16 @@ func (r *Report) checkAgent(ctx context.Context, host *config.Host) {
 	if status.NamesFresh && !status.ServeStaleUntil.IsZero() {
 		r.warn("DNS may serve stale names until "+status.ServeStaleUntil.Format(time.RFC3339), "Remove agent.serve_stale_until, and reload the agent.")
 	}
+	loaded := map[schema.InstanceName]bool{}
 	for _, instance := range status.Instances {
+		loaded[instance.InstanceName] = true
 		if instance.Withdrawn != "" {
 			r.warn(fmt.Sprintf("the endpoint of %s is withdrawn: %s", instance.InstanceName, instance.Withdrawn), "Check the workload and its [service.health] settings.")
+		}
+	}
+	for _, service := range host.Services {
+		if !loaded[service.InstanceName()] {
+			r.fail(fmt.Sprintf("%s is configured, but the agent has not loaded it", service.InstanceName()), "Reload the agent with SIGHUP, and read its log if it refuses the configuration.")
 		}
 	}
 }

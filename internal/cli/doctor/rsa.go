@@ -16,6 +16,7 @@ const rsaRenewalPeriod = 60 * 24 * time.Hour
 func (r *Report) checkRSARoots(s *Observation) {
 	const remedy = "Start the missing members. After a replacement, deal again: see rsa.md."
 	roots, _ := AssessRSARoots(s.Members)
+	lifetime, _ := FindMajority(s.Members, func(status *client.Status) time.Duration { return status.Parameters.CertificateLifetime })
 	for i := range roots {
 		root := &roots[i]
 		description, finish := DescribeRSARoot(root), r.beginCheck("RSA root")
@@ -25,12 +26,28 @@ func (r *Report) checkRSARoots(s *Observation) {
 			r.fail(description, remedy)
 		case root.Margin < len(s.Members)-s.Membership.Quorum():
 			r.warn(description, remedy)
-		case root.JWTIssuerURL == "" && time.Until(root.NotAfter.Time()) < rsaRenewalPeriod &&
-			!slices.ContainsFunc(roots[i+1:], func(later schema.RSARootReport) bool { return later.JWTIssuerURL == "" }):
-			r.warn(description, "It expires soon, so deal again: see rsa.md.")
+		}
+		if root.Status == schema.RootActive && root.JWTIssuerURL == "" {
+			r.checkRSAExpiry(root, lifetime)
 		}
 		finish("%s", description)
 	}
+}
+
+// checkRSAExpiry ignores a successor of the active root, since that may never activate.
+func (r *Report) checkRSAExpiry(root *schema.RSARootReport, certificateLifetime time.Duration) {
+	const remedy = "Deal again, or certify and activate the successor that `septet rsa list` shows: see rsa.md."
+	expiry := root.NotAfter.Time().UTC().Format(time.RFC3339)
+	switch remaining := time.Until(root.NotAfter.Time()); {
+	case remaining < certificateLifetime:
+		r.fail(fmt.Sprintf("RSA root %d is valid only until %s, so it issues no certificate with the lifetime %v", root.ID, expiry, certificateLifetime), remedy)
+	case remaining < rsaRenewalPeriod:
+		r.warn(fmt.Sprintf("RSA root %d expires soon, at %s", root.ID, expiry), remedy)
+	}
+}
+
+func hasRSAShare(status *client.Status, id schema.RSARootID) bool {
+	return status != nil && slices.ContainsFunc(status.RSARoots, func(own schema.RSARootReport) bool { return own.ID == id && own.HasShare })
 }
 
 // AssessRSARoots returns the roots that a majority reports, each with the margin of the holders that answer and have their shares.
@@ -44,7 +61,7 @@ func AssessRSARoots(members []client.MemberStatus) (roots []schema.RSARootReport
 	})
 	for i := range roots {
 		for _, member := range members {
-			if member.Status != nil && slices.ContainsFunc(member.Status.RSARoots, func(own schema.RSARootReport) bool { return own.ID == roots[i].ID && own.HasShare }) {
+			if hasRSAShare(member.Status, roots[i].ID) {
 				roots[i].Margin++
 			}
 		}
