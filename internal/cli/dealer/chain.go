@@ -5,10 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/thresholdrsa"
@@ -25,7 +22,7 @@ func (o *Output) BuildCertification(certificates []*x509.Certificate, now time.T
 	own := chain[0]
 	operation := &schema.CertifyRSARoot{Name: own.RawSubject, KeyID: own.SubjectKeyId, NotAfter: schema.TimestampOf(own.NotAfter), Permitted: o.Permitted}
 	for depth, certificate := range chain {
-		if err := o.checkAuthority(certificate, depth); err != nil {
+		if err := o.checkAuthority(certificate, chain[:depth]); err != nil {
 			return nil, fmt.Errorf("certificate of %q %w", certificate.Subject, err)
 		}
 		operation.Chain = append(operation.Chain, certificate.Raw)
@@ -70,50 +67,4 @@ func (o *Output) buildChain(certificates []*x509.Certificate, now time.Time) ([]
 		return nil, fmt.Errorf("%w; the files must hold every certificate up to the self-signed root", err)
 	}
 	return chains[0], nil
-}
-
-// checkAuthority takes the number of CAs between certificate and a leaf.
-func (o *Output) checkAuthority(certificate *x509.Certificate, depth int) error {
-	const usage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
-	usages := certificate.ExtKeyUsage
-	switch {
-	case !certificate.IsCA:
-		return errors.New("is not that of a CA")
-	case depth == 0 && (certificate.KeyUsage&usage != usage || len(certificate.SubjectKeyId) == 0):
-		return errors.New("lacks keyCertSign, cRLSign or a subject key identifier")
-	case certificate.MaxPathLen >= 0 && certificate.MaxPathLen < depth:
-		return fmt.Errorf("allows a path length of %d, expected at least %d", certificate.MaxPathLen, depth)
-	case len(usages)+len(certificate.UnknownExtKeyUsage) > 0 && !slices.Contains(usages, x509.ExtKeyUsageAny) &&
-		(!slices.Contains(usages, x509.ExtKeyUsageServerAuth) || !slices.Contains(usages, x509.ExtKeyUsageClientAuth)):
-		return errors.New("has an extended key usage without serverAuth or clientAuth")
-	case !permitsSuffix(certificate.PermittedURIDomains, certificate.ExcludedURIDomains, o.Domain):
-		return fmt.Errorf("does not permit the URI spiffe://%s", o.Domain)
-	}
-	suffixes, networks := o.Permitted.Split()
-	for _, suffix := range append(suffixes, o.Domain) {
-		if !permitsSuffix(certificate.PermittedDNSDomains, certificate.ExcludedDNSDomains, "a."+suffix) {
-			return fmt.Errorf("does not permit the names under %s", suffix)
-		}
-	}
-	for _, network := range networks {
-		contains := func(other *net.IPNet) bool {
-			return toPrefix(other).Bits() <= network.Bits() && toPrefix(other).Overlaps(network)
-		}
-		if ranges := certificate.PermittedIPRanges; len(ranges) > 0 && !slices.ContainsFunc(ranges, contains) || slices.ContainsFunc(certificate.ExcludedIPRanges, contains) {
-			return fmt.Errorf("does not permit the addresses in %s", network)
-		}
-	}
-	return nil
-}
-
-func permitsSuffix(permitted, excluded []string, name string) bool {
-	contains := func(subtree string) bool {
-		return subtree == "" || schema.IsUnderSuffix(name, strings.ToLower(strings.TrimPrefix(subtree, ".")))
-	}
-	return (len(permitted) == 0 || slices.ContainsFunc(permitted, contains)) && !slices.ContainsFunc(excluded, contains)
-}
-
-func toPrefix(network *net.IPNet) netip.Prefix {
-	prefix, _ := netip.ParsePrefix(network.String()) // An invalid one overlaps nothing.
-	return prefix
 }
