@@ -57,12 +57,18 @@ func newApplyCommand() *cobra.Command {
 		if dryRun {
 			return printDryRun(command, signing, operations)
 		}
-		if _, hasOperators := operations[0].(*schema.SetOperator); hasOperators && signing.operatorKeyPath == "" {
+		if needsAdminRole(signing, operations) {
 			signing.role = adminRole
 		}
 		return runInSession(command, arguments)
 	}
 	return command
+}
+
+// needsAdminRole reports whether the admins sign all of operations, in which operators come first.
+func needsAdminRole(signing *signingFlags, operations []schema.Operation) bool {
+	_, hasOperators := operations[0].(*schema.SetOperator)
+	return hasOperators && signing.operatorKeyPath == ""
 }
 
 func describeChanges(operations []schema.Operation) []appliedChange {

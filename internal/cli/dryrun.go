@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/ed25519"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -14,15 +15,19 @@ func printDryRun(command *cobra.Command, signing *signingFlags, operations []sch
 	changes := describeChanges(operations)
 	var groups []state.GroupListing
 	var operators []state.OperatorListing
+	var refusals []error
 	err := readState(command, signing, func(reader *state.Reader) (err error) {
 		groups, operators, err = readCurrentPolicy(reader, operations)
+		if err == nil {
+			refusals, err = previewPolicy(reader, signing, operations)
+		}
 		return err
 	})
 	if err != nil {
 		command.PrintErrf("the file is valid, but is not compared with the cluster: %v\n", err)
 		return printAppliedChanges(command, changes, "dry run")
 	}
-	current, refusals := describeCurrentPolicy(groups, operators), checkGrantExtensions(groups, operators, operations)
+	current := describeCurrentPolicy(groups, operators)
 	for index, operation := range operations {
 		change := &changes[index]
 		switch object, isRemoval := getPolicyObject(operation); {
@@ -44,31 +49,20 @@ func printDryRun(command *cobra.Command, signing *signingFlags, operations []sch
 	return errors.Join(refusals...)
 }
 
-// checkGrantExtensions returns the result of state.CheckGrantExtension for each of operations, in which operators precede groups.
-func checkGrantExtensions(groups []state.GroupListing, operators []state.OperatorListing, operations []schema.Operation) []error {
-	groupsByName, scopes := map[string]state.GroupListing{}, map[string][]string{}
-	for _, group := range groups {
-		groupsByName[group.Name] = group
+// previewPolicy returns the error that apply would get for each of operations, or nil.
+func previewPolicy(reader *state.Reader, signing *signingFlags, operations []schema.Operation) ([]error, error) {
+	var author schema.PublicKey
+	if !needsAdminRole(signing, operations) {
+		author = schema.PublicKey(signing.authorKey.Public().(ed25519.PublicKey))
 	}
-	for _, operator := range operators {
-		scopes[operator.Name] = operator.Services
-	}
-	refusals := make([]error, len(operations))
-	for index, operation := range operations {
-		switch o := operation.(type) {
-		case *schema.SetOperator:
-			scopes[o.Operator] = o.Services
-		case *schema.SetGroup:
-			group := groupsByName[o.Group]
-			if group.Operator == "" {
-				continue
-			}
-			if refusal := state.CheckGrantExtension(group, scopes[group.Operator], o.Grant.Services); refusal != nil {
-				refusals[index] = refusal
-			}
+	refusals, err := reader.PreviewPolicy(author, operations)
+	failures := make([]error, len(refusals))
+	for index, refusal := range refusals {
+		if refusal != nil && refusal.Code != schema.NotFound { // see applyOperation
+			failures[index] = refusal
 		}
 	}
-	return refusals
+	return failures, err
 }
 
 // A policyObject names either a group or an operator.

@@ -102,7 +102,7 @@ func (r *Reader) readHostFacts(hostName string, groups groupRecords, name schema
 	}
 	facts := &HostFacts{HostListing: record.makeListing(groups, age), IsRevoked: record.Revoked}
 	grant := parseGrant(record.Group, cmp.Or(groups.findLive(record.Group, record.GroupGeneration), &group{Deleted: true}))
-	refusal := cmp.Or(grant.checkName(record, name), grant.checkAddress(target.Address))
+	refusal := cmp.Or(grant.checkName(record, name), grant.checkAddress(target.Address), grant.checkAliases(target.Options))
 	if target.Host == "" {
 		refusal = cmp.Or(refusal, grant.checkInstanceCount(record))
 	}

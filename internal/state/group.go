@@ -102,16 +102,11 @@ func (t *transaction) checkTakeover(name string, current, next *group) *schema.R
 		return nil
 	}
 	operatorScope := t.loadScope(&principal{Role: roleOperator, Name: current.Operator})
-	return CheckGrantExtension(GroupListing{Name: name, Grant: current.Grant, Operator: current.Operator}, operatorScope, next.Services)
-}
-
-// CheckGrantExtension refuses services that neither current nor operatorScope, the scope of current.Operator, covers.
-func CheckGrantExtension(current GroupListing, operatorScope, services []string) *schema.Refusal {
-	if scope(slices.Concat(operatorScope, current.Services)).checkPatterns(services...) == nil {
+	if slices.Concat(operatorScope, current.Services).checkPatterns(next.Services...) == nil {
 		return nil
 	}
 	return schema.Refuse(schema.Conflict, "operator %s has set group %s, whose hosts would gain services outside its scope: "+
-		"delete the group to start without them, or first set it with its present services %v to keep them", current.Operator, current.Name, current.Services)
+		"delete the group to start without them, or first set it with its present services %v to keep them", current.Operator, name, current.Services)
 }
 
 // loadLiveGroup returns a group that exists and that scope covers.
