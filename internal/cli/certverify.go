@@ -53,12 +53,14 @@ func newCertVerifyCommand() *cobra.Command {
 			defer cancel()
 			list, _ = s.GetStaleRevocationList(ctx)
 		}
-		bundleErr := s.checkBundleFile(ctx, arguments[0])
-		if bundleErr != nil {
-			return bundleErr
-		}
 		// The cluster's time counts too: a slow local clock must not pass a certificate that has left the CRL.
 		isExpired := now.After(leaf.NotAfter) || list != nil && list.ThisUpdate.After(leaf.NotAfter)
+		// The bundle of an expired certificate may have RSA roots that have since retired, of which the cluster keeps no record.
+		if bundleErr := s.checkBundleFile(ctx, arguments[0]); bundleErr != nil && !isExpired {
+			return bundleErr
+		} else if bundleErr != nil {
+			caveat += fmt.Sprintf("do not trust the bundle any longer: %v\n", bundleErr)
+		}
 		var verdict string
 		switch root := s.Bundle().FindIssuer(leaf); {
 		case list.IsRevoked(leaf):

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -100,6 +101,8 @@ func TestDealingAgainInterruptsNoWorkload(t *testing.T) {
 	waitForRoots(t, cluster, "is active")
 	shop, trusting, _ := startAgent(t, cluster)
 	first := loadCertificates(shop + "/cert.pem")[0].Issuer.String()
+	earlier := t.TempDir()
+	harness.Check(t, os.CopyFS(earlier, os.DirFS(resolveGeneration(shop))))
 
 	harness.Check(t, cluster.InitReplica(harness.NewContext(t), 8))
 	cluster.StartReplicas(8)
@@ -118,6 +121,13 @@ func TestDealingAgainInterruptsNoWorkload(t *testing.T) {
 	if last := loadCertificates(shop + "/cert.pem")[0].Issuer.String(); last == first {
 		t.Errorf("the certificate still has the issuer %s", first)
 	}
+	harness.WaitUntil(t, "the first certificate has expired", func() error {
+		if end := loadCertificates(earlier + "/cert.pem")[0].NotAfter; time.Now().Before(end) {
+			return fmt.Errorf("it is valid until %v", end)
+		}
+		return nil
+	})
+	runSeptet(cluster, "cert", "verify", earlier, "--allow-expired").Expect(0, "the receipt holds")
 }
 
 func TestTwoLiarsDoNotStopSigning(t *testing.T) {
