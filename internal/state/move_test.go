@@ -1,6 +1,9 @@
 package state
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestMoveRevokesTheCertificatesOfAReleasedLease(t *testing.T) {
 	t.Parallel()
@@ -16,6 +19,9 @@ func TestMoveRevokesTheCertificatesOfAReleasedLease(t *testing.T) {
 		leased := h.accept(holder.signIssue("db-0", "10.0.0.1:1"))
 		holder.kill()
 		h.accept(taker.signIssue("db-0", "10.0.0.2:1"))
+		if revoked := h.getView().ListRevokedIndexes(); !slices.Contains(revoked, leased) || slices.Contains(revoked, released) != (version == 5) {
+			t.Errorf("the batch lists %v as revoked under version %d, of %d and %d", revoked, version, released, leased)
+		}
 		if version == 5 {
 			h.requireRevoked(released, leased)
 		} else {

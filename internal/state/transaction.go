@@ -165,7 +165,7 @@ func (t *transaction) storeSingletons() {
 func (t *transaction) buildView() *View {
 	return &View{
 		origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex() + 1, endpointCount: t.indexes.services.endpointCount,
-		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication,
+		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes,
 	}
 }
 

@@ -22,7 +22,12 @@ type View struct {
 	ceremony *ceremony
 	// publication is derived once, and shared by the Views that have it.
 	publication *Publication
+	// revokedIndexes describes the batch, and is no part of the state.
+	revokedIndexes []int64
 }
+
+// ListRevokedIndexes returns the indexes of the certificates that the batch has revoked. It returns nil for a restored View.
+func (v *View) ListRevokedIndexes() []int64 { return v.revokedIndexes }
 
 // Seal returns the last entry of the log.
 func (v *View) Seal() schema.Seal { return v.seal }

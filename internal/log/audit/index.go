@@ -25,7 +25,10 @@ import (
 // twice, in the bucket of its service and in that of its host, so a search reads one bucket a file.
 //
 // A file is a header with its CRC-32, then each bucket as a zstd frame of records with 2-byte lengths.
+//
+// The last segment may have a tail, a file of the same format with the records since its own file was written.
 const (
+	tailSuffix    = ".tail"
 	indexName     = "index"
 	segmentLength = 1 << 20
 	// contiguousName is a file in an index whose files cover every entry.
@@ -74,6 +77,11 @@ type indexWriter struct {
 	// records holds each encoded record once, and buckets their offsets in it.
 	records recordArena
 	buckets [bucketCount][]int
+	// hasFile is set once the segment's file exists. That has the first storedCounts records of each bucket.
+	hasFile      bool
+	storedCounts [bucketCount]int
+	// searchableSize is the logSize of the last file or tail that was written.
+	searchableSize int64
 }
 
 // openIndexWriter returns a writer for the entries from index logSize on.
@@ -85,6 +93,9 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 	w := &indexWriter{directory: directory, number: logSize / segmentLength}
 	numbers, err := listSegments(string(stateDirectory))
 	for _, number := range numbers {
+		if number >= w.number {
+			err = errors.Join(err, w.removeTail(number))
+		}
 		if number > w.number { // it was written after the last saved state
 			err = errors.Join(err, directory.Remove(formatSegmentName(number)))
 		}
@@ -118,7 +129,9 @@ func openIndexWriter(stateDirectory disk.Directory, logSize int64) (*indexWriter
 		if err != nil {
 			return nil, err
 		}
+		w.storedCounts[bucket] = len(w.buckets[bucket])
 	}
+	w.hasFile = file.logSize == logSize // surplus records must be replaced
 	return w, nil
 }
 
@@ -160,7 +173,7 @@ func (w *indexWriter) seekSegment(index int64) error {
 		if err := w.writeSegment(number * segmentLength); err != nil {
 			return err
 		}
-		w.number, w.records = number, recordArena{}
+		w.number, w.records, w.hasFile = number, recordArena{}, false
 		for i := range w.buckets {
 			w.buckets[i] = w.buckets[i][:0]
 		}
@@ -176,7 +189,41 @@ func (w *indexWriter) flush(logSize int64) error {
 	return w.writeSegment(logSize)
 }
 
+// flushTail makes the records of the first logSize entries searchable, and writes only those that the segment's file lacks.
+func (w *indexWriter) flushTail(logSize int64) error {
+	if err := w.seekSegment(logSize); err != nil {
+		return err
+	}
+	switch {
+	case !w.hasFile:
+		return w.writeSegment(logSize)
+	case logSize == w.searchableSize:
+		return nil
+	default:
+		return w.writeFile(formatSegmentName(w.number)+tailSuffix, logSize, &w.storedCounts)
+	}
+}
+
 func (w *indexWriter) writeSegment(logSize int64) error {
+	if err := w.writeFile(formatSegmentName(w.number), logSize, new([bucketCount]int)); err != nil {
+		return err
+	}
+	w.hasFile = true
+	for i, offsets := range w.buckets {
+		w.storedCounts[i] = len(offsets)
+	}
+	return w.removeTail(w.number)
+}
+
+func (w *indexWriter) removeTail(number int64) error {
+	if err := w.directory.Remove(formatSegmentName(number) + tailSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// writeFile omits the first skippedCounts records of each bucket.
+func (w *indexWriter) writeFile(name string, logSize int64, skippedCounts *[bucketCount]int) error {
 	encoder, err := getEncoder()
 	if err != nil {
 		return err
@@ -188,7 +235,7 @@ func (w *indexWriter) writeSegment(logSize int64) error {
 		workers.Go(func() {
 			var data []byte
 			for i := worker; i < bucketCount; i += workerCount {
-				data = w.records.appendRecords(data[:0], w.buckets[i])
+				data = w.records.appendRecords(data[:0], w.buckets[i][skippedCounts[i]:])
 				if len(data) > 0 {
 					frames[i] = encoder.EncodeAll(data, nil)
 				}
@@ -203,7 +250,11 @@ func (w *indexWriter) writeSegment(logSize int64) error {
 	}
 	encoded := wire.Marshal(&header)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-	return disk.WriteFile(w.directory, formatSegmentName(w.number), slices.Concat(append([][]byte{encoded}, frames[:]...)...), 0o600)
+	if err := disk.WriteFile(w.directory, name, slices.Concat(append([][]byte{encoded}, frames[:]...)...), 0o600); err != nil {
+		return err
+	}
+	w.searchableSize = logSize
+	return nil
 }
 
 // A segment is an open file of the index. Its methods are safe for concurrent use.
@@ -257,7 +308,20 @@ func checkSegments(stateDirectory string, logSize int64) error {
 }
 
 func openSegment(stateDirectory string, number int64) (*segment, error) {
-	file, err := os.Open(filepath.Join(stateDirectory, indexName, formatSegmentName(number)))
+	return openIndexFile(filepath.Join(stateDirectory, indexName, formatSegmentName(number)))
+}
+
+// openTail returns nil if the segment has no tail.
+func openTail(stateDirectory string, number int64) (*segment, error) {
+	tail, err := openIndexFile(filepath.Join(stateDirectory, indexName, formatSegmentName(number)+tailSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return tail, err
+}
+
+func openIndexFile(path string) (*segment, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}

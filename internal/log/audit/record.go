@@ -3,6 +3,7 @@ package audit
 import (
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +30,13 @@ const operationRevokeHostAndTokens = "RevokeHostAndTokens"
 // operationTimeShift is the Operation of a Record for a batch by which time and log age advance differently, as after
 // an outage. Its Expiry is the time of the previous seal, and its AgeSpan the step of the age.
 const operationTimeShift = "timeshift"
+
+// operationRenewTransport is the Operation of a replica's certificate.
+const operationRenewTransport = "RenewTransport"
+
+// operationRevocation is the Operation of a Record for a certificate that a batch has revoked, for any cause. Its Index is
+// that of the batch's seal, and its Instance the certificate's index in decimal.
+const operationRevocation = "revocation"
 
 const maxAliasesLength = schema.MaxAliases*(len(","+schema.AliasPrefix)+schema.MaxLabelLength) + schema.MaxExtraNames*(len(","+schema.AliasPrefix)+schema.MaxDNSNameLength)
 
@@ -112,8 +120,11 @@ func ValidatePatterns(patterns []string) error {
 
 // isCoveredBy reports whether patterns cover the record's service, or name one of its aliases.
 func (r *Record) isCoveredBy(patterns ...string) bool {
-	return r.Service != "" && schema.MatchesService(patterns, r.Service) ||
-		r.Aliases != "" && slices.ContainsFunc(strings.Split(r.Aliases, ","), func(alias string) bool { return slices.Contains(patterns, alias) })
+	return r.Service != "" && schema.MatchesService(patterns, r.Service) || slices.ContainsFunc(patterns, r.hasAlias)
+}
+
+func (r *Record) hasAlias(alias string) bool {
+	return r.Aliases != "" && slices.Contains(strings.Split(r.Aliases, ","), alias)
 }
 
 // FormatNames returns the service and the aliases, separated by commas.
@@ -163,6 +174,11 @@ func buildTimeShift(index int64, previous, next schema.Seal) (Record, bool) {
 	record := Record{Index: index, Time: next.Time.Time().UTC(), Operation: operationTimeShift}
 	record.Expiry, record.AgeSpan = previous.Time.Time().UTC(), next.Age-previous.Age
 	return record, record.Time.Sub(record.Expiry) != record.AgeSpan
+}
+
+// buildRevocation describes the revocation of the certificate at certificateIndex by the batch that view follows.
+func buildRevocation(certificateIndex int64, view *state.View) *Record {
+	return &Record{Index: view.LogSize() - 1, Time: view.Seal().Time.Time().UTC(), Operation: operationRevocation, Instance: strconv.FormatInt(certificateIndex, 10)}
 }
 
 // buildRecord describes the entry at index, in the batch that view follows. It reports false for

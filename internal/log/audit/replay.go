@@ -123,6 +123,11 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 			a.OnEvent(&Alert{record})
 		}
 	}
+	for _, index := range view.ListRevokedIndexes() {
+		if err := a.addRecord(buildRevocation(index, view)); err != nil {
+			return err
+		}
+	}
 	summary.ReplayedCount += int64(len(batch.Entries()))
 	if view.Seal().Age-a.unexpiredGapAge >= view.Parameters().Retention {
 		a.unexpiredGapAge = 0

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -39,7 +40,7 @@ type Enrolment struct {
 	OtherHosts []string `json:"other_hosts"`
 }
 
-// A ReportedCertificate is an Issue with the first entry that revoked it, if one did.
+// A ReportedCertificate is an Issue with the first request that revoked it, or else the seal of the batch that did so, as by a move.
 type ReportedCertificate struct {
 	Record
 	Revocation *Record `json:"revocation,omitempty"`
@@ -65,6 +66,7 @@ func ReportHost(ctx context.Context, directory, host string, since, until time.T
 		return r.Service == "" || r.Operation == operationIssueJWT || !until.IsZero() && !r.Time.Before(until)
 	})
 	revocations := map[string]map[string][]Record{} // by service and instance
+	batchRevocations := b.listBatchRevocations()
 	for _, certificate := range selectOperation(records, OperationIssue) {
 		if certificate.hasExpiredAt(since) {
 			continue
@@ -73,7 +75,12 @@ func ReportHost(ctx context.Context, directory, host string, since, until time.T
 			revocations[certificate.Service] = b.listRevocations(certificate.Service)
 		}
 		candidates := slices.Concat(b.Revocations, revocations[certificate.Service][certificate.Instance])
-		b.Certificates = append(b.Certificates, ReportedCertificate{certificate, findRevocation(&certificate, candidates)})
+		// A request names the cause, and an index of an earlier release has only requests.
+		revocation := findRevocation(&certificate, candidates)
+		if batch := batchRevocations[strconv.FormatInt(certificate.Index, 10)]; batch != nil && (revocation == nil || batch.Index < revocation.Index) {
+			revocation = batch
+		}
+		b.Certificates = append(b.Certificates, ReportedCertificate{certificate, revocation})
 	}
 	b.Registrations = selectRegistrations(records, b.listRecords(Query{Operation: operationTimeShift}), since)
 	return &b.HostReport, b.err
@@ -97,6 +104,15 @@ func (b *reportBuilder) listRevocations(service string) map[string][]Record {
 		byInstance[record.Instance] = append(byInstance[record.Instance], record)
 	}
 	return byInstance
+}
+
+// listBatchRevocations maps the decimal index of each revoked certificate to its first Record with operationRevocation.
+func (b *reportBuilder) listBatchRevocations() map[string]*Record {
+	byCertificate := map[string]*Record{}
+	for _, record := range slices.Backward(b.listRecords(Query{Operation: operationRevocation})) {
+		byCertificate[record.Instance] = &Record{Index: record.Index, Time: record.Time, Operation: record.Operation}
+	}
+	return byCertificate
 }
 
 func selectOperation(records []Record, operations ...string) []Record {

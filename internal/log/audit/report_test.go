@@ -54,3 +54,29 @@ func TestHostReportCoversWhatWasValidInThePeriod(t *testing.T) {
 		t.Errorf("revocations by certificate, and registrations, are %s, expected %s", actual, expected)
 	}
 }
+
+// A copy of the index omits the RevokeInstance, and so is like that after a move.
+func TestHostReportShowsARevocationThatNoRequestNames(t *testing.T) {
+	t.Parallel()
+	f, config := newFixture(t), Config{Directory: t.TempDir()}
+	f.Execute(f.Sign("admin", &schema.RevokeInstance{Name: schema.InstanceName{Service: "web", Instance: "i1"}}))
+	f.Publish()
+	f.expectSuccess(f.runAudit(config), 0)
+	records := func(query Query) []Record {
+		query.Limit = 10
+		return testutil.Must(Search(t.Context(), config.Directory, query)).Records
+	}
+	certificates, revocations := records(Query{Instance: "i1"}), records(Query{Operation: operationRevocation})
+	if len(certificates) != 1 || len(revocations) != 1 {
+		t.Fatalf("the index has the certificates %+v and the revocations %+v, expected one of each", certificates, revocations)
+	}
+	directory := t.TempDir()
+	writer := testutil.Must(openIndexWriter(disk.Directory(directory), 0))
+	testutil.RequireNoError(t, writer.add(&certificates[0]))
+	testutil.RequireNoError(t, writer.add(&revocations[0]))
+	testutil.RequireNoError(t, writer.flush(revocations[0].Index+1))
+	report := testutil.Must(ReportHost(t.Context(), directory, "h1", time.Time{}, time.Time{}))
+	if revocation := report.Certificates[0].Revocation; revocation == nil || revocation.Index != f.Machine.View().LogSize()-1 {
+		t.Errorf("revocation is %+v, expected the last seal", revocation)
+	}
+}

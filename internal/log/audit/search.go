@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"runtime"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ import (
 
 // A Query selects records. An empty field matches all.
 type Query struct {
-	// Each is a name or a prefix followed by "*". Service may be an alias with its prefix.
+	// Each is a pattern of schema.MatchesService. Service may be an alias with its prefix.
 	Service, Instance, Host string
 	// Address, unless empty, is a selector of schema.MatchesAddress. Serial, unless 0, is the index of a certificate.
 	Address      string
@@ -101,7 +102,7 @@ func findSkippedEnd(ctx context.Context, directory string, since time.Time, resu
 }
 
 func (q *Query) needsRecordsWithoutService() bool {
-	return q.Service == "" && q.Host == "" && q.Instance == "" && q.Address == "" && (q.AllOperations || q.Operation != "") && q.Operation != operationGap && q.Operation != operationTimeShift
+	return q.Service == "" && q.Host == "" && q.Instance == "" && q.Address == "" && (q.AllOperations || q.Operation != "") && q.Operation != operationGap && !isBatchOperation(q.Operation)
 }
 
 // findPartialEnd returns the index up to which the first release has written the segments with numbers, or 0. It left the
@@ -133,20 +134,38 @@ func findPartialEnd(directory string, numbers []int64) (end int64, err error) {
 }
 
 func (q *Query) searchSegment(directory string, number int64, result *SearchResult) error {
+	// The tail is opened first, so that the file reaches at least its start, even if the auditor replaces both meanwhile.
+	tail, err := openTail(directory, number)
+	if err != nil {
+		return err
+	}
+	if tail != nil {
+		defer tail.Close()
+	}
 	file, err := openSegment(directory, number)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if tail != nil {
+		if err := q.searchFile(tail, file.logSize, result); err != nil {
+			return err
+		}
+	}
+	return q.searchFile(file, 0, result)
+}
+
+// searchFile appends the matches from minIndex on to result.
+func (q *Query) searchFile(file *segment, minIndex int64, result *SearchResult) error {
 	first, end := q.selectBuckets()
 	matches := make([][]Record, end-first)
-	substring := []byte(strings.TrimSuffix(cmp.Or(q.Address, q.Host, q.Instance, q.Service), "*"))
+	substring, _, _ := strings.Cut(cmp.Or(q.getCertifiedAddress(), q.Address, q.Host, q.Instance, q.Service), "*")
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range matches {
 		group.Go(func() error {
-			return file.scanBucket(first+i, substring, func(record *Record) {
-				if q.matches(record) {
+			return file.scanBucket(first+i, []byte(substring), func(record *Record) {
+				if record.Index >= minIndex && q.matches(record) {
 					matches[i] = append(matches[i], *record)
 				}
 			})
@@ -166,9 +185,9 @@ func (q *Query) selectBuckets() (first, end int) {
 	switch {
 	case q.Host != "" && !strings.HasSuffix(q.Host, "*"):
 		return getHostBucket(q.Host), getHostBucket(q.Host) + 1
-	case q.Operation == "enroll" || q.Operation == "createtoken" || q.Operation == operationGap || q.Operation == operationTimeShift:
+	case q.Operation == "enroll" || q.Operation == "createtoken" || q.Operation == operationGap || isBatchOperation(q.Operation):
 		return getServiceBucket(""), getServiceBucket("") + 1
-	case q.Service == "" || strings.HasSuffix(q.Service, "*") || strings.HasPrefix(q.Service, schema.AliasPrefix):
+	case q.Service == "" || strings.Contains(q.Service, "*") || strings.HasPrefix(q.Service, schema.AliasPrefix):
 		return 0, bucketsPerField
 	default:
 		return getServiceBucket(q.Service), getServiceBucket(q.Service) + 1
@@ -178,8 +197,20 @@ func (q *Query) selectBuckets() (first, end int) {
 func (q *Query) matches(record *Record) bool {
 	return (q.Service == "" || record.isCoveredBy(q.Service)) &&
 		matchesFilter(q.Instance, record.Instance) && matchesFilter(q.Host, record.Host) &&
-		(q.Address == "" || schema.MatchesAddress(q.Address, record.Address)) && (q.Serial == 0 || q.Serial == record.Index) && q.matchesOperation(record.Operation) &&
+		q.matchesAddress(record) && (q.Serial == 0 || q.Serial == record.Index) && q.matchesOperation(record) &&
 		!record.Time.Before(q.Since) && (q.Until.IsZero() || record.Time.Before(q.Until))
+}
+
+// getCertifiedAddress returns the IP address of q.Address, or "" if that has a port, which no certificate names.
+func (q *Query) getCertifiedAddress() string {
+	if address, port, err := net.SplitHostPort(q.Address); err == nil && port == "" {
+		return address
+	}
+	return ""
+}
+
+func (q *Query) matchesAddress(record *Record) bool {
+	return q.Address == "" || schema.MatchesAddress(q.Address, record.Address) || record.hasAlias(schema.AliasPrefix+q.getCertifiedAddress())
 }
 
 func matchesFilter(pattern, value string) bool {
@@ -192,8 +223,14 @@ func ListOperations() []string {
 	return append(names, operationGap, operationTimeShift)
 }
 
-func (q *Query) matchesOperation(operation string) bool {
-	if operation == operationTimeShift { // it is not an entry
+// isBatchOperation reports whether the records with operation describe an effect of a batch, and not an entry.
+func isBatchOperation(operation string) bool {
+	return operation == operationTimeShift || operation == operationRevocation
+}
+
+func (q *Query) matchesOperation(record *Record) bool {
+	operation := record.Operation
+	if isBatchOperation(operation) {
 		return q.Operation == operation
 	}
 	if operation == operationRevokeHostAndTokens && q.Operation == "revokehost" {
@@ -202,5 +239,5 @@ func (q *Query) matchesOperation(operation string) bool {
 	if q.Operation != "" {
 		return schema.MatchesService([]string{q.Operation}, strings.ToLower(operation))
 	}
-	return q.AllOperations || q.Address != "" || operation == OperationIssue
+	return q.AllOperations || q.Address != "" || operation == OperationIssue || q.Serial != 0 && operation == operationRenewTransport
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/testing/audittest"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -115,5 +117,87 @@ func TestSearchAndHostReportCoverAliases(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if len(result.Records) != 1 || len(report.Registrations) != 602 || result.Records[0] != report.Certificates[600].Record {
 		t.Errorf("search gives %+v and the report has %d registrations, expected the last certificate and 602", result.Records, len(report.Registrations))
+	}
+}
+
+func TestSearchFindsNamespacePatternsAndEveryCertificate(t *testing.T) {
+	directory := t.TempDir()
+	writer, err := openIndexWriter(disk.Directory(directory), 0)
+	testutil.RequireNoError(t, err)
+	for _, record := range []Record{
+		{Index: 1, Operation: OperationIssue, Service: "etl.prod"},
+		{Index: 2, Operation: OperationIssue, Service: "web", RecordDetails: RecordDetails{LeaseDetails: LeaseDetails{Aliases: joinAliases(nil, "10.1.0.7", "fd00::")}}},
+		{Index: 3, Operation: GetTypeName(new(schema.RenewTransport))},
+		{Index: 4, Operation: "Register", Service: "web"},
+	} {
+		testutil.RequireNoError(t, writer.add(&record))
+	}
+	testutil.RequireNoError(t, writer.flush(5))
+	for query, expected := range map[Query][]int64{
+		{Service: "*.prod"}: {1}, {Service: "e*.prod"}: {1}, {Service: "*.pr*"}: {1}, {Service: "*.*"}: {1}, {Service: "*.test"}: nil,
+		{Address: "10.1.0.7:"}: {2}, {Address: "[fd00::]:"}: {2}, {Address: "10.1.0.7:443"}: nil, {Serial: 3}: {3}, {Serial: 4}: nil,
+	} {
+		if actual := searchIndexes(t, directory, query); !slices.Equal(actual, expected) {
+			t.Errorf("%+v finds %v, expected %v", query, actual, expected)
+		}
+	}
+}
+
+func searchIndexes(t *testing.T, directory string, query Query) (indexes []int64) {
+	t.Helper()
+	query.Limit = math.MaxInt
+	result, err := Search(t.Context(), directory, query)
+	testutil.RequireNoError(t, err)
+	for _, record := range result.Records {
+		indexes = append(indexes, record.Index)
+	}
+	return indexes
+}
+
+func TestSearchCoversEachPassOfARunningAuditor(t *testing.T) {
+	t.Parallel()
+	f, directory := newFixture(t), t.TempDir()
+	client, err := logclient.New(f.GenesisHash(), []string{f.url}, time.Minute)
+	testutil.RequireNoError(t, err)
+	defer client.Close()
+	auditor, err := Open(Config{Client: client, Directory: directory, SkipMembers: true, OnEvent: func(Event) {}})
+	testutil.RequireNoError(t, err)
+	defer auditor.Close()
+	for count := 1; count <= 5; count++ {
+		f.issue("shop", 1)
+		if count == 4 {
+			auditor.savedAt = time.Time{}
+		}
+		_, err := auditor.RunPass(t.Context())
+		testutil.RequireNoError(t, err)
+		if indexes := searchIndexes(t, directory, Query{Service: "shop"}); len(indexes) != count {
+			t.Fatalf("search finds %v after pass %d, expected one certificate for each pass", indexes, count)
+		}
+	}
+}
+
+func TestTailsCoverEachRecordOnceAcrossSegmentsAndCrashes(t *testing.T) {
+	directory, random := disk.Directory(t.TempDir()), rand.New(rand.NewPCG(2, 0))
+	writer, err := openIndexWriter(directory, 0)
+	testutil.RequireNoError(t, err)
+	var expected []int64
+	var size, savedSize int64
+	for range 80 {
+		switch random.IntN(8) {
+		case 0:
+			testutil.RequireNoError(t, writer.flush(size))
+			savedSize = size
+		case 1:
+			writer, err = openIndexWriter(directory, savedSize)
+			testutil.RequireNoError(t, err)
+			size, expected = savedSize, slices.DeleteFunc(expected, func(index int64) bool { return index >= savedSize })
+		}
+		size += 1 + random.Int64N(segmentLength/4)
+		expected = slices.Insert(expected, 0, size-1)
+		testutil.RequireNoError(t, writer.add(&Record{Index: size - 1, Operation: OperationIssue, Service: "web"}))
+		testutil.RequireNoError(t, writer.flushTail(size))
+		if actual := searchIndexes(t, string(directory), Query{Service: "web"}); !slices.Equal(actual, expected) {
+			t.Fatalf("search finds %v, expected %v", actual, expected)
+		}
 	}
 }

@@ -71,11 +71,18 @@ func (a *Auditor) checkOutput() error {
 	return nil
 }
 
+// saveIfDue makes every replayed entry searchable, also if the state is not yet due.
 func (a *Auditor) saveIfDue() error {
-	if time.Since(a.savedAt) < saveInterval {
-		return a.checkOutput()
+	if time.Since(a.savedAt) >= saveInterval {
+		return a.save()
 	}
-	return a.save()
+	if err := a.checkOutput(); err != nil || !a.isDirty {
+		return err
+	}
+	if err := a.index.flushTail(a.getSize()); err != nil {
+		return fmt.Errorf("save the search index: %w", err)
+	}
+	return nil
 }
 
 // save writes the index first. After a crash in between, Open drops its surplus records.

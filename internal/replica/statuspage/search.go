@@ -3,6 +3,7 @@ package statuspage
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -65,6 +66,7 @@ func runSearch(snapshot *Snapshot, log Log, query, after string) *search {
 	if selector, err := config.NormalizeAddressSelector(s.Query); err == nil {
 		if s.findInstances(schema.InstanceName{Service: selector}); !indexPattern.MatchString(s.Query) { // Eight bytes of a serial number are an IPv6 address too.
 			s.IsAddress = true
+			s.scanLog(log, func(entry *entryView) bool { return entry.hasAddress(selector) })
 			return s
 		}
 	}
@@ -91,7 +93,7 @@ func runSearch(snapshot *Snapshot, log Log, query, after string) *search {
 		}
 		s.findInstances(name)
 	}
-	s.scanLog(log, name)
+	s.scanLog(log, func(entry *entryView) bool { return entry.isAbout(name) || s.isAuthoredBy(entry, name) })
 	return s
 }
 
@@ -201,8 +203,22 @@ func (s *search) isAuthoredBy(entry *entryView, name schema.InstanceName) bool {
 	return request != nil && name.Instance == "" && s.View.GetKeyOwner(request.Author) == strings.TrimSuffix(name.Service, schema.ReplicaSuffix)
 }
 
-// scanLog reads backwards from the committed head, for entries about name or, if it is zero, for any.
-func (s *search) scanLog(log Log, name schema.InstanceName) {
+// hasAddress reports whether the entry registers or certifies an address that selector, of schema.MatchesAddress, matches.
+func (v *entryView) hasAddress(selector string) bool {
+	if request := schema.RequestOf(v.entry); request != nil {
+		switch operation := request.Operation.(type) {
+		case *schema.Issue:
+			return schema.MatchesAddress(selector, operation.Address) ||
+				slices.ContainsFunc(operation.ExtraNames, func(name string) bool { return net.JoinHostPort(name, "") == selector })
+		case *schema.Register:
+			return schema.MatchesAddress(selector, operation.Address)
+		}
+	}
+	return false
+}
+
+// scanLog reads backwards from the committed head, for the entries that isMatch selects.
+func (s *search) scanLog(log Log, isMatch func(*entryView) bool) {
 	end, scannedBytes := s.View.LogSize(), 0
 	for first := max(s.Stats.Log.FirstIndex, end-maxScannedCount); end > first && scannedBytes < maxScannedBytes; {
 		start := max(first, end-entriesPerLogRead)
@@ -217,7 +233,7 @@ func (s *search) scanLog(log Log, name schema.InstanceName) {
 			if schema.IsSeal(encoded) {
 				continue
 			}
-			if entry, err := parseEntryView(start+int64(offset), encoded); err == nil && (entry.isAbout(name) || s.isAuthoredBy(entry, name)) {
+			if entry, err := parseEntryView(start+int64(offset), encoded); err == nil && isMatch(entry) {
 				s.Entries = append(s.Entries, entry)
 				if len(s.Entries) == maxEntryRows {
 					return
