@@ -136,7 +136,7 @@ func TestCallerWaitsForTheRenewalOfATokenThatEndsDuringItsWait(t *testing.T) {
 		f := newFixture(t)
 		f.requireToken("1", nil, "a")
 		time.Sleep(40 * time.Second)
-		f.Cache.issueJWT = func(context.Context, schema.InstanceName, []string) (*blocking.JWT, error) {
+		f.issueJWT = func(context.Context, schema.InstanceName, []string) (*blocking.JWT, error) {
 			f.mutex.Lock()
 			f.bundle.JWTKeys[0].ID = 2
 			f.mutex.Unlock()
