@@ -222,3 +222,18 @@ func TestNoIncompleteListIsPublishedAfterTheRingHasOverflowed(t *testing.T) {
 		})
 	}
 }
+
+// An expected failure: state version 4 forgets a certificate by age alone, and the raise cannot restore it. See journal/clock-corrections.md.
+func TestKnownBugFutureCertificateThatVersion4HasForgottenIsUnrevocable(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t, useVersion4)
+	h.stepClocks(time.Hour)
+	index := h.accept(h.sign("h1", makeIssue("a", "")))
+	h.stepClocks(-time.Hour)
+	h.advanceWithRenewals(2 * testLifetime)
+	h.accept(h.signParameters(useLatestVersion))
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	if h.isRevoked(index) {
+		t.Error("the certificate is revoked, so the bug is fixed: invert this test, and remove the known issue")
+	}
+}
