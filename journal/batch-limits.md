@@ -43,7 +43,7 @@ A window holds at most 256 such requests. My first version had no such bound, so
 
 *A faulty leader is replaced.* It must have a watched request decided within the deadline. If the outcome is a limit's refusal, then every
 correct member that executes the slot complains for a second. A member to which it delays the decision by that long complains of lateness instead.
-So a leader can arrange this only within the one second of a complaint, and the request is forwarded to its successor. Without the origin's own complaint,
+So a leader can arrange this only within the one second of a complaint, and the request is forwarded to its successor and [timed again](bugs/consensus/request-untimed-after-batch-limit.md). Without the origin's own complaint,
 `n - f - 1` correct members remain, which is at least `f + 1`. A queued request starts when its predecessor has executed, so
 a leader can delay the k-th costly request of an origin by k deadlines, and 64 RSA requests by 16.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -19,7 +20,8 @@ const proposalExpiryMargin, timingExpiryMargin = time.Second, 2 * time.Second
 
 // An executedSlot is one of the last pipelineDepth+1, so its view can be the one on which a leader has judged a request.
 type executedSlot struct {
-	view    *state.View
+	view *state.View
+	// digests omits the requests that a limit of the batch has refused, so that members time those under the next leader.
 	digests []schema.Hash
 }
 
@@ -121,6 +123,15 @@ func (p *Proposer) startsWithExecutable(batch *Batch, outcomes []state.Outcome) 
 	})
 }
 
-func (p *Proposer) recordExecutedSlot(batch *Batch, view *state.View) {
-	p.recentSlots = append(slices.Delete(p.recentSlots, 0, max(0, len(p.recentSlots)-pipelineDepth)), executedSlot{view, batch.Digests})
+func (p *Proposer) recordExecutedSlot(batch *Batch, executed *ledger.Batch) {
+	digests := batch.Digests
+	if slices.ContainsFunc(executed.Outcomes, exceedsBatchLimit) {
+		digests = nil
+		for index, outcome := range executed.Outcomes {
+			if !outcome.ExceedsBatchLimit {
+				digests = append(digests, batch.Digests[index])
+			}
+		}
+	}
+	p.recentSlots = append(slices.Delete(p.recentSlots, 0, max(0, len(p.recentSlots)-pipelineDepth)), executedSlot{executed.View, digests})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -49,7 +50,7 @@ func TestOnlyANewRequestThatWasExecutableJustifiesAnEmptySeal(t *testing.T) {
 	f := newExecutorFixture(t)
 	p := f.newBackup()
 	repeated, stale := f.verifyRequest(f.Source.SignEnroll("repeated")), f.verifyRequest(f.Source.SignEnroll("stale"))
-	p.recordExecutedSlot(&Batch{Digests: []schema.Hash{repeated.Digest}}, f.GetView())
+	p.recordExecutedSlot(&Batch{Digests: []schema.Hash{repeated.Digest}}, &ledger.Batch{View: f.GetView()})
 	for _, test := range []struct {
 		name        string
 		first       *Request

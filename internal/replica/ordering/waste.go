@@ -74,6 +74,8 @@ func (p *Proposer) ReportInvalidRequest(sender schema.MemberID) {
 
 func isWasted(outcome state.Outcome) bool { return outcome.Refusal != nil || outcome.Duplicate }
 
+func exceedsBatchLimit(outcome state.Outcome) bool { return outcome.ExceedsBatchLimit }
+
 // ChargeWaste charges the requests of an executed batch that added no entry to their senders, if
 // this replica proposed it, and otherwise to the leader.
 func (p *Proposer) ChargeWaste(batch *Batch, executed *ledger.Batch) {
@@ -83,7 +85,7 @@ func (p *Proposer) ChargeWaste(batch *Batch, executed *ledger.Batch) {
 	if !slices.ContainsFunc(executed.Outcomes, func(outcome state.Outcome) bool { return !isWasted(outcome) }) {
 		p.chargeEmptySeal(batch, executed.Outcomes)
 	}
-	p.recordExecutedSlot(batch, executed.View)
+	p.recordExecutedSlot(batch, executed)
 }
 
 func (p *Proposer) chargeWastedRequests(batch *Batch, outcomes []state.Outcome) {
@@ -114,7 +116,7 @@ func (p *Proposer) chargeWastedRequests(batch *Batch, outcomes []state.Outcome) 
 	}
 	switch memberCount := len(p.GetChain().Latest().Members); {
 	case batch.proposer != p.term.leader:
-	case slices.ContainsFunc(outcomes, func(outcome state.Outcome) bool { return outcome.ExceedsBatchLimit }):
+	case slices.ContainsFunc(outcomes, exceedsBatchLimit):
 		p.ReportLeaderFault(batch.proposer, "it exceeds a limit of a batch")
 	case len(digests) < wastedCount:
 		p.ReportLeaderFault(batch.proposer, "it repeats a request within a batch")

@@ -160,6 +160,7 @@ func (p *Proposer) ObserveProposal(batch *Batch) {
 func (p *Proposer) excludeFromPool(batch *Batch) {
 	if self := p.Peers.GetSelf(); p.term.leader == self && batch.proposer != self {
 		p.pool.MarkProposed(batch.Slot, batch.Digests)
+		p.pool.ForgetProposed(p.Executor.GetSlot()) // A new view may carry over a slot that has executed, and refused some.
 	}
 }
 

@@ -128,23 +128,52 @@ func (s *scenario) areLogged(encodings [][]byte) func() bool {
 	}
 }
 
-// The client makes one call, so it is the entry replica that keeps the request.
-func TestLeaderCannotDenyAnRSACertificateByTheOrderOfABatch(t *testing.T) {
-	s := newIdleScenario(t, 1)
-	s.activateRSARoot()
-	s.Lie(s.liars, "censor-rsa")
+// requireRSACertificate makes one call, so it is the entry replica that keeps the request.
+func (s *scenario) requireRSACertificate(timeout time.Duration) {
+	s.Helper()
 	var result protocol.Message
 	s.workload.Call(s.honest[0], &protocol.Submit{Request: s.signRSAIssue("victim")}, func(reply protocol.Message, err error) {
 		if result = reply; err != nil {
 			s.Errorf("the call has failed: %v", err)
 		}
 	})
-	s.require(s.RunUntil(time.Second, "the certificate is issued", func() bool { return result != nil || s.Failed() }))
+	s.require(s.RunUntil(timeout, "the certificate is issued", func() bool { return result != nil || s.Failed() }))
 	if _, isCommitted := result.(*protocol.Committed); !isCommitted {
 		s.Errorf("the reply is %v, expected a certificate", result)
 	}
+}
+
+func TestLeaderCannotDenyAnRSACertificateByTheOrderOfABatch(t *testing.T) {
+	s := newIdleScenario(t, 1)
+	s.activateRSARoot()
+	s.Lie(s.liars, "censor-rsa")
+	s.requireRSACertificate(time.Second)
 	s.requireLies("censor-rsa")
 	s.requireView(1)
+}
+
+// With late cosignatures, the new view carries over the batch that has refused the request, although all have executed it.
+func TestNextLeaderProposesARequestThatACarriedOverBatchHasRefused(t *testing.T) {
+	s := newIdleScenario(t, 1)
+	s.activateRSARoot()
+	s.Lie(s.liars, "censor-rsa")
+	s.delayMessages(func(s *scenario, _, _ *sim.Replica, message any) time.Duration {
+		if _, isCosignature := message.(*peermsg.Cosign); isCosignature {
+			return 100 * time.Millisecond
+		}
+		return 0
+	})
+	s.requireRSACertificate(2 * time.Second)
+	s.requireView(1)
+}
+
+func TestNextLeaderCannotIgnoreARequestThatALimitHasRefused(t *testing.T) {
+	s := newIdleScenario(t, 2)
+	s.activateRSARoot()
+	s.Lie(s.liars[:1], "censor-rsa")
+	s.Lie(s.liars[1:], "censor-host")
+	s.requireRSACertificate(2 * time.Second)
+	s.requireView(2)
 }
 
 // The liars complain throughout, so one complaint of a correct member would end the view.
