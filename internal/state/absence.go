@@ -59,9 +59,11 @@ func (t *transaction) planRenewEnrolment(request *VerifiedRequest) (effect, *sch
 	return func() { t.storeHost(record) }, cmp.Or(checkNoApprovals(request), t.chargeHost(record, grant))
 }
 
-func (t *transaction) isEnrolled(hostName string) bool {
-	record, found := loadHost(t.records, hostName)
-	return found && !record.Revoked
+// hasEnrolledLastHost reports whether the enrolment under which target was last held continues.
+func (t *transaction) hasEnrolledLastHost(target *instance) bool {
+	record, found := loadHost(t.records, target.LastHost)
+	isLaterEnrolment := t.rules.BlocksInstancesPerEnrolment && record.RevocationIndex > target.LatestIndex
+	return found && !record.Revoked && !isLaterEnrolment
 }
 
 func (t *transaction) expireHost(record *host) {

@@ -65,6 +65,25 @@ func TestRevokedInstanceIsBlockedWhileItsHostIsEnrolled(t *testing.T) {
 	h.accept(h.sign("h2", makeIssue("a", "")))
 }
 
+func TestLaterEnrolmentOfTheNameDoesNotKeepAnInstanceBlocked(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint16{4, 5} {
+		h := newServingHarness(t, func(parameters *schema.Parameters) { parameters.StateVersion = version })
+		h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
+		h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+		h.accept(h.signAsAdmins(h.makeToken("later-token", "web", 1)))
+		h.accept(h.signEnroll("later-token", "h1", "later-h1"))
+		h.accept(h.sign("later-h1", makeIssue("b", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("b")}))
+		h.skipAge(day + time.Minute)
+		h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("b", "")))
+		if version == 5 {
+			h.accept(h.sign("h2", makeIssue("a", "")))
+		} else {
+			h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("a", "")))
+		}
+	}
+}
+
 func TestHostRevokedUnderVersion1ExpiresAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t, useVersion1)

@@ -90,7 +90,7 @@ func (t *transaction) expireInstance(record *instance) {
 	case record.Host != "":
 		t.retainLapsedCertificates(record)
 		t.endLease(record)
-	case record.Revoked && t.isEnrolled(record.LastHost):
+	case record.Revoked && t.hasEnrolledLastHost(record):
 		record.TombstoneEnd = t.seal.Age + enrolmentCheckInterval
 		t.storeInstance(record)
 	default:

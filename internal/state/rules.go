@@ -157,6 +157,8 @@ type Rules struct {
 
 	// A service or alias that has endpoints, of which none is up, has the leaf of nametrie.MakeUnavailabilityLeaf.
 	FlagsUnavailableNames bool `since:"5"`
+	// A later enrolment of the name of its last host does not keep a revoked instance blocked.
+	BlocksInstancesPerEnrolment bool `since:"5"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

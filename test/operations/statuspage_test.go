@@ -124,7 +124,7 @@ func TestStatusPageSearchAndEvidence(t *testing.T) {
 	for query, expected := range map[string]string{
 		"billing/b1": row, "B1.Billing.svc.septet.internal.": row, "spiffe://septet.internal/svc/billing": row,
 		"unregistered": "Issue unregistered/u1", "unregistered.svc": "unregistered/u1 – – dev-host", "DEV-HOST": row, "unregistered/u1": "unregistered/u1 – – dev-host", "absent": "No instance has this name or host",
-		"r1.replica": cluster.ReplicaAddress(1), devcluster.HostName: "Enroll dev-host", "": "Register billing/b1",
+		"r1.replica": cluster.ReplicaAddress(1), devcluster.HostName: "Enroll dev-host", "": "Register billing/b1", "10.1.0.7:8443": "Register billing/b1",
 		fmt.Sprint(commit.Index): "Register Name billing/b1 Address 10.1.0.7:8443", "0": "Entry 0: Genesis",
 		"-1": "not in the log", "9223372036854775807": "not in the log", "a\x00b\xff": "not a DNS label", strings.Repeat("a", 5000): "expected at most 300",
 	} {
