@@ -157,23 +157,28 @@ func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
 // With two members down, every head waits for the slowest of the others, which the rest are ahead of.
 func TestLateCommitsRefuseNoLookup(t *testing.T) {
 	for relayCount, commitDelay := range []time.Duration{2 * time.Second, 1100 * time.Millisecond} {
-		f, relays := newRelayFixture(t, relayCount)
-		for range 8 { // These keep the relay's rounds back to back.
-			_, client := f.NewResolver(names.ResolverConfig{Continuous: true}, relays...)
-			client.IsPartitioned = relayCount > 0
-			f.clock.RunFor(130 * time.Millisecond)
-		}
-		f.requireCurrent("web")
-		f.setDown(true, 6, 7)
-		sched.Every(f.clock, 100*time.Millisecond, func() {
-			f.Log.Commit()
-			head := f.Log.Head
-			for _, replica := range f.Replicas {
-				replica.CosignedSize = head.Size
-				f.clock.After(commitDelay, func() { replica.Server.SetHead(head, f.Trie) })
-			}
-		})
-		f.client.IsPartitioned = relayCount > 0
-		f.requireNoRefusal(allWebQuery, 20*time.Second)
+		newLateCommitFixture(t, relayCount, commitDelay).requireNoRefusal(allWebQuery, 20*time.Second)
 	}
+}
+
+// newLateCommitFixture returns five replicas that commit each head commitDelay after they have cosigned it.
+func newLateCommitFixture(t *testing.T, relayCount int, commitDelay time.Duration) *fixture {
+	f, relays := newRelayFixture(t, relayCount)
+	for range 8 { // These keep the relay's rounds back to back.
+		_, client := f.NewResolver(names.ResolverConfig{Continuous: true}, relays...)
+		client.IsPartitioned = relayCount > 0
+		f.clock.RunFor(130 * time.Millisecond)
+	}
+	f.requireCurrent("web")
+	f.setDown(true, 6, 7)
+	sched.Every(f.clock, 100*time.Millisecond, func() {
+		f.Log.Commit()
+		head := f.Log.Head
+		for _, replica := range f.Replicas {
+			replica.CosignedSize = head.Size
+			f.clock.After(commitDelay, func() { replica.Server.SetHead(head, f.Trie) })
+		}
+	})
+	f.client.IsPartitioned = relayCount > 0
+	return f
 }

@@ -85,6 +85,24 @@ func TestProcessesThatShareInstancesDelayNoOtherHost(t *testing.T) {
 	h := newServingHarness(t)
 	victim := h.startProcess("h2", "agent")
 	h.accept(victim.signRegister("a", "10.0.0.1:1"), h.sign("h2", makeIssue("other", otherAddress)))
+	h.adoptSharedInstances(processCount, instanceCount)
+	h.follower = h.restoreMachine()
+
+	victim.kill()
+	h.execute()
+	h.requireAddresses("web-shop", otherAddress)
+	requireEqual(t, "backlog", h.getView().HasQueuedEndpoints(), true)
+
+	h.accept(h.sign("r1", h.pollIndexes(3, listIndexes(1+processCount)...)))
+	for range instanceCount {
+		h.execute()
+	}
+	requireEqual(t, "backlog after the mark of all processes", h.getView().HasQueuedEndpoints(), false)
+	h.checkInvariants()
+}
+
+// adoptSharedInstances has processCount processes of h1 register the same instanceCount instances, and then adopts them all.
+func (h *harness) adoptSharedInstances(processCount, instanceCount int) {
 	key, requests := h.deriveKey("h1"), make([]VerifiedRequest, processCount)
 	openAll := func(predecessors []int64) []int64 {
 		for number := range requests {
@@ -102,19 +120,6 @@ func TestProcessesThatShareInstancesDelayNoOtherHost(t *testing.T) {
 		h.executeUnsigned(registrations)
 	}
 	openAll(ids)
-	h.follower = h.restoreMachine()
-
-	victim.kill()
-	h.execute()
-	h.requireAddresses("web-shop", otherAddress)
-	requireEqual(t, "backlog", h.getView().HasQueuedEndpoints(), true)
-
-	h.accept(h.sign("r1", h.pollIndexes(3, listIndexes(1+processCount)...)))
-	for range instanceCount {
-		h.execute()
-	}
-	requireEqual(t, "backlog after the mark of all processes", h.getView().HasQueuedEndpoints(), false)
-	h.checkInvariants()
 }
 
 func listIndexes(count int) []uint32 {

@@ -356,9 +356,9 @@ func TestCosignerOfABoundaryProtectsTheNextEpoch(t *testing.T) {
 	}
 }
 
-// Only one of five participants has executed a change of the admins, so nothing proves it to the operator.
-func TestControlRecordOfOneParticipantNeedsTheAdminsChoice(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+// loseUncommittedAdminChange returns a cluster whose first five members run without their WALs. Only holder has executed a change of the admins.
+func loseUncommittedAdminChange(t *testing.T) (cluster *Cluster, workload *Workload, holder *Replica) {
+	cluster, workload = bootIdleCluster(t, schema.LatestStateVersion)
 	holder, participants := cluster.Replicas[0], cluster.Replicas[:5]
 	cluster.Network.Intercept = func(_, to *Replica, payload []byte) [][]byte {
 		if _, inner := decodePayload(payload); to != holder && isCommitMessage(inner) {
@@ -373,6 +373,12 @@ func TestControlRecordOfOneParticipantNeedsTheAdminsChoice(t *testing.T) {
 	}
 	cluster.Network.Intercept = nil
 	startAll(participants...)
+	return cluster, workload, holder
+}
+
+// Only one of five participants has executed a change of the admins, so nothing proves it to the operator.
+func TestControlRecordOfOneParticipantNeedsTheAdminsChoice(t *testing.T) {
+	cluster, workload, holder := loseUncommittedAdminChange(t)
 	options := acceptLoss(cluster.Replicas[5:]...)
 	requireNoPlan(t, cluster, options, planner.ControlNotConfirmed)
 	options.ControlMember, cluster.AdminKeys = holder.Name, append(cluster.AdminKeys, laterAdminKey)
