@@ -51,7 +51,11 @@ func runCommand(ctx context.Context, command *exec.Cmd) (syscall.WaitStatus, err
 	children := startReaper()
 	// The kernel clears the death signal when the command changes its user. The watchdog is outside the group, whose signals would end it.
 	watchdog := children.startShell(watchdogScript, &syscall.SysProcAttr{Setpgid: true})
-	probe := startGroupSignalProbe(children) // Its process ends with this one.
+	if watchdog != nil {
+		defer watchdog.stop() // A container's first process may not reap orphans.
+	}
+	probe := startGroupSignalProbe(children)
+	defer probe.stop()
 	for _, ignored := range ignoredSignals { // The command inherits this, as under nohup, and may then install a handler.
 		signal.Ignore(ignored)
 	}
@@ -66,15 +70,17 @@ func runCommand(ctx context.Context, command *exec.Cmd) (syscall.WaitStatus, err
 		_, _ = fmt.Fprintln(watchdog.input, command.Process.Pid)
 		defer fmt.Fprintln(watchdog.input)
 	}
-	go func() {
-		for received := range signals {
+	for {
+		select {
+		case ended := <-exit:
+			return ended.status, nil
+		case received := <-signals:
 			// Many programs take a second signal as an order to abort.
 			if !probe.isGroupSignal(received.(syscall.Signal)) || !isInOwnGroup(command.Process) {
 				_ = command.Process.Signal(received) // It fails only if the command has ended.
 			}
 		}
-	}()
-	return (<-exit).status, nil
+	}
 }
 
 // PropagateStatus ends this process with the SIGHUP, SIGINT or SIGTERM that has ended the command, since a shell continues its

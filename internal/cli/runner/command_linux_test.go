@@ -166,3 +166,13 @@ func TestFirstProcessReapsOrphans(t *testing.T) {
 	runner.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
 	startRunner(t, runner)("reaped")
 }
+
+func TestRunnerLeavesNoOrphans(t *testing.T) {
+	requireRoot(t)
+	runner := newRoleCommand("runner")
+	// Process 1 is sleep, which reaps nothing. The target -1 is every process but that and the caller, including zombies.
+	script := `{ "$0" true; kill -0 -1 2>&- && echo orphans || echo none; } & exec sleep 60`
+	runner.Path, runner.Args = "/bin/sh", []string{"sh", "-c", script, runner.Path}
+	runner.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
+	startRunner(t, runner)("none")
+}

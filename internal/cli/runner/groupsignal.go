@@ -30,6 +30,13 @@ func startGroupSignalProbe(r *reaper) *groupSignalProbe {
 	return &groupSignalProbe{r, r.startShell(probeScript, nil), map[syscall.Signal]time.Time{}}
 }
 
+// stop waits for the end of the shell.
+func (p *groupSignalProbe) stop() {
+	if p.shell != nil {
+		p.shell.stop()
+	}
+}
+
 // isGroupSignal reports whether the whole process group has got received. Without a shell, it assumes so for the
 // terminal's SIGINT and SIGQUIT in its foreground.
 func (p *groupSignalProbe) isGroupSignal(received syscall.Signal) bool {

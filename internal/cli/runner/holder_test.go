@@ -101,8 +101,10 @@ func TestEndedClaimWaitsForTheEndOfTheResponse(t *testing.T) {
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	startedAt := time.Now()
 	err := claimapi.NewClient(settings.AgentSocket).Claim(ctx, &settings.Request, func(map[string]string) { cancel() })
-	if err.Error() != "released" && !errors.Is(err, os.ErrDeadlineExceeded) {
+	hasTimedOut := errors.Is(err, os.ErrDeadlineExceeded) && time.Since(startedAt) >= claimapi.ReleaseTimeout
+	if err.Error() != "released" && !hasTimedOut {
 		t.Errorf("the error is %v, expected the agent's last update or the end of ReleaseTimeout", err)
 	}
 }
