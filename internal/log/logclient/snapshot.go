@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -166,17 +167,30 @@ func (t *Tree) CheckRetention(ctx context.Context, view *state.View) error {
 	if age >= retention {
 		return nil
 	}
-	isShortened, err := t.findRetentionChange(ctx, view.LogSize(), age)
+	isShortened, err := t.findRetentionChange(ctx, view.LogSize(), func(_ int64, changed time.Duration) bool { return changed <= age })
 	if isShortened || err != nil {
 		return err
 	}
 	return fmt.Errorf("it skips to index %d, which is %v old, but the retention is %v", view.LogSize(), age, retention)
 }
 
-// findRetentionChange reports whether an entry from index start on sets a retention of at most
-// maxRetention. It may read all of them, so it is for a snapshot that would otherwise be refused.
-func (t *Tree) findRetentionChange(ctx context.Context, start int64, maxRetention time.Duration) (bool, error) {
+// FindRetention returns the retention that is in force at the Tree's head. It reads every entry after view.
+func (t *Tree) FindRetention(ctx context.Context, view *state.View) (time.Duration, error) {
+	lastIndex, lastRetention := int64(-1), view.Parameters().Retention
+	_, err := t.findRetentionChange(ctx, view.LogSize(), func(index int64, retention time.Duration) bool {
+		if index > lastIndex {
+			lastIndex, lastRetention = index, retention
+		}
+		return false
+	})
+	return lastRetention, err
+}
+
+// findRetentionChange reports whether an entry from index start on sets a retention that isMatch accepts. It may read
+// all of them, and calls isMatch in any order, one call at a time.
+func (t *Tree) findRetentionChange(ctx context.Context, start int64, isMatch func(index int64, retention time.Duration) bool) (bool, error) {
 	var isFound atomic.Bool
+	var matchMutex sync.Mutex
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(Concurrency)
 	for number := start / logstore.TileWidth; number*logstore.TileWidth < t.Head.Size && !isFound.Load() && groupContext.Err() == nil; number++ {
@@ -185,10 +199,13 @@ func (t *Tree) findRetentionChange(ctx context.Context, start int64, maxRetentio
 			if err != nil {
 				return err
 			}
-			for _, encoded := range entries[max(0, start-number*logstore.TileWidth):] {
-				entry, _ := schema.ParseEntry(encoded) // a replay reports an invalid one
-				if parameters := state.FindNewParameters(entry); parameters != nil && parameters.Retention <= maxRetention {
-					isFound.Store(true)
+			firstIndex := number * logstore.TileWidth
+			for index := max(start, firstIndex); index < firstIndex+int64(len(entries)); index++ {
+				entry, _ := schema.ParseEntry(entries[index-firstIndex]) // a replay reports an invalid one
+				if parameters := state.FindNewParameters(entry); parameters != nil {
+					matchMutex.Lock()
+					isFound.CompareAndSwap(false, isMatch(index, parameters.Retention))
+					matchMutex.Unlock()
 				}
 			}
 			return nil

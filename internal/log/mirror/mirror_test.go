@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/testing/audittest"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -69,9 +71,29 @@ func (f *fixture) sync(repair bool) (*Result, error) {
 	return Sync(f.t.Context(), f.open(f.url), Options{Directory: f.path, Repair: repair})
 }
 
-// expectRestorable restores the mirror and opens the result as a replica does.
+// findExpiredIndex returns the start of the bundle of the mirror's newest snapshot that is older than retention at head, or 0.
+func (f *fixture) findExpiredIndex(head *schema.Head, retention time.Duration) (index int64) {
+	for _, path := range []string{logclient.FirstSnapshotPath, logclient.SnapshotPath, logclient.NextSnapshotPath} {
+		data, _ := os.ReadFile(filepath.Join(f.path, path))
+		if snapshotHead, err := ledger.ReadSnapshotHead(bytes.NewReader(data)); err == nil && head.Seal.Age-snapshotHead.Seal.Age >= retention {
+			index = max(index, snapshotHead.Size-snapshotHead.Size%logstore.TileWidth)
+		}
+	}
+	return index
+}
+
+// expectRestorable requires that the mirror has the entries from firstIndex on. It restores the unexpired ones, and opens the result as a replica does.
 func (f *fixture) expectRestorable(expected *schema.Head, firstIndex int64) {
 	f.t.Helper()
+	tree, _, err := f.open(f.path).OpenLatest(f.t.Context(), nil, 0)
+	testutil.RequireNoError(f.t, err)
+	for number := max(0, firstIndex/logstore.TileWidth-1); number*logstore.TileWidth < expected.Size; number++ {
+		_, err := tree.ReadBundle(f.t.Context(), number)
+		if isPruned := number*logstore.TileWidth < firstIndex; isPruned && !logclient.IsPruned(err) || !isPruned && err != nil {
+			f.t.Errorf("bundle %d of the mirror gives the error %v, expected the entries from index %d on", number, err, firstIndex)
+		}
+	}
+	firstIndex = max(firstIndex, f.findExpiredIndex(expected, f.Machine.View().Parameters().Retention))
 	data, logger := f.t.TempDir(), slog.New(slog.DiscardHandler)
 	restored, err := Restore(f.t.Context(), f.open(f.path), data, logger)
 	testutil.RequireNoError(f.t, err)

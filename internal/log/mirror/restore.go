@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
@@ -30,7 +32,7 @@ const fillTileCount = 1024
 // A RestoredLog describes the result of Restore.
 type RestoredLog struct {
 	schema.Tree
-	// FirstIndex is that of the first restored entry. The sources have pruned the earlier ones.
+	// FirstIndex is that of the first restored entry. The earlier ones have expired.
 	FirstIndex int64
 }
 
@@ -130,6 +132,11 @@ func copyLedger(ctx context.Context, tree *logclient.Tree, directory disk.FS, lo
 	if err := opened.Log.Install(tlog.Tree{N: tree.Head.Size, Hash: tree.Head.Root}, edge); err != nil {
 		return err
 	}
+	if expiredSize := findExpiredSize(ctx, tree); expiredSize > 0 {
+		if err := opened.Log.Prune(expiredSize); err != nil {
+			return err
+		}
+	}
 	if err := fillTiles(ctx, tree, opened.Log); err != nil {
 		return err
 	}
@@ -149,6 +156,28 @@ func copyLedger(ctx context.Context, tree *logclient.Tree, directory disk.FS, lo
 	}
 	// A source that was catching up has links beyond its head. A replica would wait for their entries forever.
 	return errors.Join(opened.SaveChain(tree.Chain.Truncate(tree.Head.Size)), opened.SaveHeads(&ledger.Heads{Committed: tree.Head}))
+}
+
+// findExpiredSize returns the size of the newest snapshot on offer behind which a replica would prune, or 0.
+// It is older than the retention both in log age and in time, since a correction of the clocks sets back only the time.
+func findExpiredSize(ctx context.Context, tree *logclient.Tree) int64 {
+	var retention time.Duration
+	offers, _ := tree.ListSnapshots(ctx) // copyLedger reports the failures if they matter
+	for _, offer := range slices.Backward(offers) {
+		head, machine, err := tree.LoadSnapshot(ctx, offer, 0)
+		if err != nil {
+			continue
+		}
+		if retention == 0 {
+			if retention, err = tree.FindRetention(ctx, machine.View()); err != nil {
+				return 0
+			}
+		}
+		if min(tree.Head.Seal.Age-head.Seal.Age, tree.Head.Seal.Time.Time().Sub(head.Seal.Time.Time())) >= retention {
+			return head.Size
+		}
+	}
+	return 0
 }
 
 // fillTiles stores every tile that log lacks, newest first, down to the first pruned bundle.

@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logclient"
+	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
@@ -70,6 +71,32 @@ func TestRestoredLogHasAReplayStartAfterALoweredRetention(t *testing.T) {
 		}
 		testutil.RequireNoError(t, opened.Close())
 	}
+}
+
+func TestRestoreOmitsOnlyTheExpiredEntriesOfAMirror(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.grow(4 * time.Hour)
+	f.SaveSnapshot()
+	snapshotSize := f.GetHead().Size
+	expectFirstIndex := func(firstIndex int64) {
+		t.Helper()
+		if mirrored := testutil.Must(f.sync(false)); mirrored.FirstIndex != 0 {
+			t.Fatalf("the mirror starts at index %d, expected 0", mirrored.FirstIndex)
+		}
+		f.expectRestorable(f.GetHead(), 0)
+		if restored := testutil.Must(Restore(t.Context(), f.open(f.path), t.TempDir(), slog.New(slog.DiscardHandler))); restored.FirstIndex != firstIndex {
+			t.Errorf("the restored log starts at index %d, expected %d", restored.FirstIndex, firstIndex)
+		}
+	}
+	f.grow(30 * time.Minute)
+	expectFirstIndex(0)
+	f.setRetention(100 * time.Hour)
+	f.grow(2 * time.Hour)
+	expectFirstIndex(0)
+	f.setRetention(2 * time.Hour)
+	f.grow(time.Minute)
+	expectFirstIndex(snapshotSize - snapshotSize%logstore.TileWidth)
 }
 
 func (f *fixture) setRetention(retention time.Duration) {
