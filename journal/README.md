@@ -29,6 +29,9 @@ choice. Entries record what was true when they were written. Current figures are
 - [Replicas before clients](client-priority.md)
 - [Evidence files](evidence-format.md)
 - [Keeping the published checkpoint current without a quorum](checkpoint-publication.md)
+- [A leader gains nothing by the order of a batch](batch-limits.md)
+- [A peer pays for its time and its bytes](peer-cost.md)
+- [Limits of encodings are derived](encoding-limits.md)
 
 ## The self-hosting loop
 
@@ -57,6 +60,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Applying a recovery link in the state machine](recovery-in-the-state-machine.md)
 - [How a host follows a recovery](hosts-after-a-recovery.md)
 - [Padding the log after a loss](padding-after-a-loss.md)
+- [What a loss does to each operation of the admins](control-record-coverage.md)
 
 ## Certificates
 
@@ -79,6 +83,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Replacing the root instead of listing a long loss](root-replacement.md)
 - [The RSA issuer](rsa-issuer.md)
 - [JWT-SVIDs](jwt-svids.md)
+- [A correction of the clocks undoes no revocation](clock-corrections.md)
 
 ## Requests and state
 
@@ -111,6 +116,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [An instance moves once its holder is down](instance-moves.md)
 - [Namespaces](namespaces.md)
 - [Short-lived instances and the bound on a host's certificates](short-lived-instances.md)
+- [A rejection is final](cancelled-requests.md)
+- [The state machine decides who may claim an instance](exclusive-claims.md)
 
 ## Names
 
@@ -142,6 +149,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Heartbeats take a relay, then datagrams, then a connection](heartbeat-paths.md)
 - [An independent attack on endpoints, on real processes](endpoints-on-real-processes.md)
 - [A lost region leaves DNS through the endpoint queue](region-loss.md)
+- [One record of desired state, and one schedule for leases](desired-state.md)
 
 ## Storage and auditing
 
@@ -186,6 +194,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Consul's HTTP API, tags and metadata](consul-api.md)
 - [The fleet view](fleet-view.md)
 - [RSA certificates for pods](rsa-pods.md)
+- [Hung volumes](hung-volumes.md)
 
 ## Testing
 
@@ -208,6 +217,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Contradictions between the documents of 17dd522](document-contradictions.md)
 - [The simulator's tests of the admin recovery](recovery-tests.md)
 - [RSA roots in the history checker](rsa-history-checker.md)
+- [One check of the state's invariants](state-invariants.md)
 
 ## Measuring
 

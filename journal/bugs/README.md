@@ -7,8 +7,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 - [A certificate before the RecordLoss kept a lost serial number valid](recovery/certificate-before-record-loss.md)
 - [Clock skew kept a client from repairing its chain after a recovery](recovery/clock-skew-blocks-chain-repair.md)
-- [The comparison of control records retained an old state](recovery/control-comparison-retains-old-state.md)
 - [Consul's API served the endpoints of a dropped branch as fresh](recovery/consul-cache-keeps-dropped-branch.md)
+- [The comparison of control records retained an old state](recovery/control-comparison-retains-old-state.md)
 - [Members accepted a dropped branch that was dated after its recovery](recovery/dropped-branch-dated-after-recovery.md)
 - [A dropped link kept an empty replica from rejoining](recovery/dropped-link-blocks-empty-replica.md)
 - [The request file of an earlier recovery reported a success](recovery/earlier-request-file-reports-success.md)
@@ -22,12 +22,14 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A lagging replica fetched a dropped branch and exited](recovery/evicted-lagging-replica-fetches-dropped-branch.md)
 - [A replica that missed 17 recoveries stayed on a dropped branch](recovery/evicted-replica-keeps-dropped-branch.md)
 - [A truncated `recoveries.evicted` blocked a restore](recovery/evicted-truncated-file-blocks-restore.md)
+- [A recovery from key directories of 846c52b0 reverted the parameters, and refused a lost replacement of a member](recovery/followup-old-keys-recovery.md)
 - [`recover` named no remedy for a member that forges heads](recovery/history-forged-head-fails-recover.md)
 - [Empty learners fetched no snapshot below a lost epoch boundary](recovery/history-no-snapshot-below-lost-boundary.md)
 - [After a recovery with two survivors, the others waited for pruned entries](recovery/history-recovery-awaits-pruned-entries.md)
 - [A learner refused a recovery that had succeeded](recovery/history-refusal-after-restored-sharing.md)
 - [Members that were restored from a mirror had no replay start](recovery/history-restore-lacks-replay-start.md)
 - [A recovery to before a reverted addition reused member IDs](recovery/history-skipped-epochs-reuse-member-ids.md)
+- [An interrupted restore led to a recovery that dropped the mirror's entries](recovery/interrupted-restore-loses-entries.md)
 - [A kept certificate could be neither verified nor revoked by its directory](recovery/kept-certificate-with-a-dropped-head.md)
 - [A mirror from before a share refresh restored nothing](recovery/known-k10-mirror-before-resharing.md)
 - [A mirror from before the weekly key rotations restored nothing](recovery/known-k10-mirror-before-rotation.md)
@@ -43,18 +45,22 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A RecordLoss that was queued when a survivor failed revoked kept certificates](recovery/loss-queued-vote-outlives-recovery.md)
 - [A lost certificate became valid again if the lost entries had raised the lifetime](recovery/loss-raised-lifetime-outlasts-revocation.md)
 - [A replaced recovery revoked certificates that were never lost](recovery/loss-replaced-recovery-revokes-kept.md)
+- [A recovery said that it kept every entry, while liars withheld most](recovery/lossless-plan-keeps-withheld-gap.md)
 - [A long loss leaves certificates valid](recovery/lost-certificates-stay-valid.md)
 - [An addition that committed as a recovery completed reused a member ID](recovery/marks-early-addition-reuses-member-id.md)
 - [Simultaneous key rotations made a recent mirror unusable](recovery/operator-late-rotations-expire-mirror.md)
+- [A loss kept an RSA root's retirement and undid its successor's activation](recovery/operator-loss-demotes-rsa-root.md)
+- [A loss silently removed an extra root that the lost entries had added](recovery/operator-loss-drops-extra-root.md)
+- [After a loss that included a lower retention, no new mirror or auditor could start](recovery/operator-loss-lowers-retention-blocks-mirrors.md)
 - [A pending member stayed on a dropped branch](recovery/operator-pending-member-keeps-dropped-branch.md)
 - [A recovery could not hold the signatures of both sets of admins](recovery/operator-recovery-approval-limit.md)
 - [A restore from before the moves of all members disconnected the hosts](recovery/operator-restore-after-moves-disconnects-hosts.md)
 - [A mirror from before three address changes restored nothing](recovery/operator-restore-after-moves.md)
 - [A restored member ignored a stored address that another member had in the mirror](recovery/operator-restore-ignores-reused-addresses.md)
 - [`group set` gave its services to an operator's hosts from state version 1](recovery/operator-takeover-after-upgrade.md)
+- [The planner took a forged list of members that its quorum did not need](recovery/planner-takes-a-forged-member-list.md)
 - [A power loss hid the end of a dropped branch](recovery/power-loss-understates-lost-size.md)
 - [A promise of other members could conflict with a later control record](recovery/promised-members-conflict-with-a-later-record.md)
-- [The planner took a forged list of members that its quorum did not need](recovery/planner-takes-a-forged-member-list.md)
 - [`recover` advised flags that could not help](recovery/recover-advises-futile-flags.md)
 - [`recover` reads a receipt from a pipe twice](recovery/recover-reads-piped-receipt-twice.md)
 - [A recovery waits for a clock offset that has been corrected](recovery/recover-waits-for-corrected-clock.md)
@@ -107,6 +113,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A repeated withdrawal removed a later registration after a certificate request](recovery/restore-withdrawal-removes-later-registration.md)
 - [After a second restore the members accepted a mirror of a dropped branch](recovery/skips-dropped-mirror-restores.md)
 - [A second restore lost the record that lets hosts drop an epoch link](recovery/skips-second-restore-disconnects-hosts.md)
+- [A recovery dropped entries that a restored replica held](recovery/third-recovery-drops-held-entries.md)
+- [`log restore` copied a mirror's expired entries, so an old mirror did not fit on a replica's disk](recovery/tools5-restore-exceeds-volume.md)
 
 ## Agent and credential files
 
@@ -115,6 +123,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The repeated reload signal terminated a server that initializes slowly](agent/agent-signal-kills-slow-server.md)
 - [One slow replica deferred every hedge of `crl --allow-stale`](agent/agent-slow-replica-defers-every-hedge.md)
 - [`crl --allow-stale` timed out on a slow link with a long round-trip time](agent/agent-stale-crl-hedges-during-handshake.md)
+- [A reload kept a certificate with a removed extra name](agent/alias-keeps-removed-extra-name.md)
+- [Without a quorum, a cached JWT waited 30 s for the caller's other service](agent/cached-jwt-waits-for-other-service.md)
 - [A revocation reached the files up to 5 s after it reached the agent](agent/crl-delivery-delay.md)
 - [A credential whose read timed out was never used](agent/delivery-late-read-ignored.md)
 - [A reload that passed directories between instances destroyed a certificate](agent/delivery-reload-overwrites-moved-certificate.md)
@@ -122,6 +132,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An upgraded agent without its state file removed roots from valid files](agent/delivery-upgrade-drops-roots.md)
 - [A directory below `current` replaced another instance's certificate](agent/directory-below-current.md)
 - [The manual's examples failed when appended to a joined host's configuration](agent/examples-fail-after-join.md)
+- [Deleted files stayed missing for up to 30 s while the server was stopped](agent/failing-reload-delays-repair.md)
+- [A host whose clock was ahead refused its own valid certificates](agent/fast-host-clock-refuses-valid-certificates.md)
 - [`cert issue` destroyed a private key in an existing cert.pem](agent/files-cert-issue-overwrites-key.md)
 - [A directory that was copied without links was never renewed](agent/files-copied-directory-never-renewed.md)
 - [A reload removed a generation that a reader had just resolved](agent/files-generation-removed-early.md)
@@ -134,7 +146,10 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The agent's own key in OpenSSL's default DER form stopped the deliveries](agent/files-traditional-der-key-refused.md)
 - [Java found only one of two roots with the same subject](agent/files-truststore-drops-root.md)
 - [The agent deleted a user's files in a directory named `current`](agent/files-user-directory-current-deleted.md)
+- [The Workload API served an SVID of a retired root, also to a revoked instance](agent/grants-revoked-svid-served-after-root-replace.md)
+- [An HTTPS health check omitted the chain under a company's CA](agent/health-check-omits-chain.md)
 - [An agent with a new host key removed roots from valid files](agent/host-key-change-drops-roots.md)
+- [One user's ended claims blocked every new instance of the host](agent/hosts-claims-exhaust-instances.md)
 - [A host clock that was hours ahead disabled an HTTPS health check](agent/hosts-clock-ahead-disables-health-check.md)
 - [A hung state directory stops the CRLs of all instances](agent/hosts-hung-state-stops-agent.md)
 - [A hung volume with 16 instances stopped the files of all others](agent/hosts-hung-volume-blocks-deliveries.md)
@@ -146,6 +161,18 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A server that a reload command had started died at its first output](agent/hosts-reload-kills-started-server.md)
 - [The agent held the whole output of a reload command in memory](agent/hosts-reload-output-unbounded.md)
 - [A restarted agent adopted a foreign root from an altered bundle.pem](agent/hosts-restart-adopts-altered-bundle.md)
+- [A restart withdrew the claims beyond about 370 of one user](agent/hosts-restart-drops-many-claims.md)
+- [A slow start of the agent withdrew every running command](agent/hosts-slow-start-drops-claims.md)
+- [An ACME key file on a hung volume blocked every reload and the agent's start](agent/hung-acme-key-stops-agent.md)
+- [A reload program on a hung volume froze the whole agent](agent/hung-reload-program-freezes-agent.md)
+- [One hung volume blocked `systemctl reload septet-agent`](agent/hung-volume-blocks-unit-reload.md)
+- [A hung volume delayed a starting agent by 10 s for each 32 of its instances](agent/hung-volume-delays-start.md)
+- [Standard JWT libraries rejected every key of `FetchJWTBundles`](agent/jwt-bundle-key-use.md)
+- [The agent dated JWTs by the host's clock](agent/jwt-cache-uses-host-clock.md)
+- [Over the host's rate, `FetchJWTSVID` blocked for 30 s](agent/jwt-rate-wrong-code.md)
+- [A volume that was mounted after the start stopped other instances' files](agent/late-volume-blocks-other-files.md)
+- [`name lookup web.internal` returned another service if the domain was `internal`](agent/namespace-equal-to-domain-lookup.md)
+- [An instance without a usable certificate kept retired roots and an old CRL](agent/operator-retired-rsa-root-stays-trusted.md)
 - [A change of permissions after a renewal removed a key under its readers](agent/permission-change-removes-earlier-key.md)
 - [A pid file from a container made the agent signal its own process 1](agent/pid-file-from-a-container.md)
 - [A reload accepts a link to the directory of an unchanged service](agent/reload-accepts-shared-directory.md)
@@ -162,10 +189,13 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A slow reload command makes the agent unready](agent/reload-slow-command-makes-agent-unready.md)
 - [`crl --allow-stale` timed out on a slow link](agent/reload-stale-crl-saturates-link.md)
 - [A reload drops a certificate while the volume of a link is unmounted](agent/reload-unmounted-link-drops-certificate.md)
+- [A Go client released an endpoint that its program had committed with `Submit`](agent/resubmitted-call-is-released.md)
 - [A reload command that rewrote `cert.pem` left one backup for each renewal](agent/rewritten-certificate-backups.md)
+- [Generating many RSA keys stopped the agent's DNS, and discarded the keys](agent/rsa-keys-starve-agent.md)
 - [At the start, a linked directory could pass to another instance](agent/start-reassigns-shared-directory.md)
 - [A reader of the top-level files can get a certificate and a key of two renewals](agent/top-level-files-mismatch.md)
-- [The agent dated JWTs by the host's clock](agent/jwt-cache-uses-host-clock.md)
+- [The keys of `[[service]] metadata` lost their case](agent/user-metadata-key-case.md)
+- [A caller with two instances lost the RSA root in the Workload API](agent/workload-api-drops-rsa-root.md)
 
 ## Auditor, mirror and verifier
 
@@ -181,6 +211,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`log mirror --repair` replaced an intact `<bundle>.last` with a narrower bundle](audit/mirror-repair-narrows-last-bundle.md)
 - [`log mirror --repair` replaced an intact `snapshot.first` after the retention was shortened](audit/mirror-repair-replaces-first-snapshot.md)
 - [An audit of a mirror that lacks a recovery record reported a fork](audit/missing-recovery-record-accuses-members.md)
+- [After a loss, one member that served the dropped branch stopped every auditor](audit/operator-abandoned-member-fails-audits.md)
+- [`audit --accept-recovery` could not be repeated](audit/operator-accept-recovery-not-repeatable.md)
 - [A resumed auditor skipped pruned entries if its first pass had had no quorum](audit/operator-audit-accepts-gap.md)
 - [One failed request made the auditor record a signed loss as a fork](audit/operator-audit-false-fork.md)
 - [The auditor forgot a proven loss](audit/operator-audit-forgets-loss.md)
@@ -225,43 +257,71 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A superseded `member set-address` committed later, for a new member of the same name](authorization/authz-stale-address-request.md)
 - [A table header in another letter case dropped the tables before it](authorization/authz-table-case-drops-tables.md)
 - [A join token's key was accepted as an operator's key](authorization/authz-token-key-two-roles.md)
+- [A host could omit the granted subject and the distribution point](authorization/faulty-host-omits-certificate-terms.md)
 - [Two members could have equivalent addresses](authorization/genesis-equivalent-addresses.md)
 - [`genesis create` accepted a member's signing key as an admin key](authorization/genesis-member-key-as-admin-key.md)
+- [A long service name chose the certificate's OU](authorization/grants-operator-chooses-organizational-unit.md)
 - [A replayed admin request made issuance fail](authorization/history-replayed-admin-request-stops-issuance.md)
+- [A move left a certificate of the old holder valid](authorization/hosts-move-keeps-certificate-valid.md)
+- [A revoked instance ID stayed blocked after its host was revoked](authorization/instance-block-outlasts-enrolment.md)
 - [`host revoke` revoked a released certificate outside the operator's scope](authorization/known-k14-host-revoke-scope.md)
 - [`member remove` and `member rotate` files applied to a replacement of the same name](authorization/known-stale-member-request.md)
+- [With a clock skew bound of 5 minutes, no pod got a certificate](authorization/kubernetes-clock-skew-stops-pods.md)
+- [A node got every further name of a namespace in which it ran one pod](authorization/kubernetes-node-gets-further-names.md)
+- [cert-manager kept revoked certificates for hours](authorization/kubernetes-revoked-certificate-kept.md)
+- [A flooding namespace gained certificates at each failover](authorization/kubernetes-share-resets-at-a-failover.md)
+- [The controller presented old CRLs as current](authorization/kubernetes-stale-crl.md)
+- [A correction of the clocks made revoked certificates valid](authorization/listed-revoked-certificate-returns.md)
 - [`apply --dry-run` accepted a group that `apply` refused](authorization/moves-apply-narrows-scope-before-group.md)
 - [`apply` submitted a group concurrently with the scope of its operator](authorization/operator-apply-races-scope-and-group.md)
 - [A healthy cluster answered a replaced admin with "no quorum"](authorization/operator-replaced-admin-no-quorum.md)
 - [A revoked host joined again with the second of its three tokens](authorization/operator-revoked-host-keeps-middle-token.md)
 - [`token list` showed tokens of removed operators and admins](authorization/operator-token-list-ended-authority.md)
+- [Each restart replaced a certificate that the cluster had lengthened](authorization/restart-replaces-short-certificate.md)
 - [A revoked host key could be enrolled again after a week](authorization/retired-key-forgotten.md)
 - [A revoked certificate kept an operator from revoking its host](authorization/revocation-revoked-page-blocks-operator.md)
 - [`host revoke` names no token if its key comes from a pipe](authorization/revoke-piped-key-skips-tokens.md)
 - [A revoked host joined under another name with its token](authorization/revoked-host-keeps-its-token.md)
 - [A full page of released certificates overwrote another](authorization/shared-page-overwritten.md)
-- [State version 3 barred a token that followed a revocation under version 2](authorization/tokens-upgrade-bars-later-token.md)
 - [A short certificate of a fast leader is not yet valid](authorization/short-lifetime-not-yet-valid.md)
+- [A raise of the skew made a revoked certificate valid again](authorization/skew-raise-returns-revoked.md)
+- [State version 3 barred a token that followed a revocation under version 2](authorization/tokens-upgrade-bars-later-token.md)
 
 ## Commands and status
 
 - [Some commands exited with 0 although their output was not written](commands/cli-unwritten-output-exits-with-zero.md)
 - [A command exited before a slow write of its state file had ended](commands/command-exits-before-state-file.md)
+- [`rsa certify` accepted chains under which OpenSSL rejected the leaves](commands/company-ca-constraints.md)
+- [`config check` printed a reload command's password](commands/config-check-prints-password.md)
 - [A killed `cert issue` left a new certificate beside the old key](commands/core-cert-issue-crash-mismatch.md)
 - [Doctor failed a data directory at the root of an ext4 volume](commands/core-doctor-lost-found.md)
 - [`cert issue --csr` ignored a SEC 1 or PKCS #1 key.pem](commands/core-traditional-keys.md)
 - [`cert issue --csr` dropped the request's names silently](commands/csr-names-dropped.md)
 - [`doctor` passes a data directory that links to a missing directory](commands/doctor-ignores-dangling-data-link.md)
+- [`doctor` passed an expired RSA root and a service that was not loaded](commands/doctor-misses-expiry-and-unloaded-service.md)
 - [`doctor` passes a replica whose data directory belongs to root](commands/doctor-misses-root-owned-data.md)
 - [`doctor` passes a service file that every user can write](commands/doctor-misses-writable-service-file.md)
 - [`doctor` skips the files in a group-writable volume of root](commands/doctor-skips-group-writable-volume.md)
+- [`apply --dry-run` and `instance explain` missed refusals](commands/dry-run-and-explain-copy-rules.md)
 - [One lying replica made `septet fleet --json` fail](commands/fleet-liar-breaks-json.md)
 - [Extensions, flags and filters were dropped silently](commands/further-input-dropped.md)
 - [One liar made `septet apply` fail on a valid file](commands/history-liar-fails-apply.md)
+- [`septet run` exited with 1 if the agent stopped before the first certificate](commands/hosts-run-exit-code-at-restart.md)
+- [A full temporary directory took a running command out of DNS](commands/hosts-run-full-disk-flaps.md)
 - [`replica init` overwrote an existing member.toml](commands/known-init-overwrites-member-file.md)
 - [The margin ignored a pending membership](commands/margin-ignores-pending-membership.md)
 - [safe-to-stop judged an earlier membership](commands/members-safe-to-stop-uses-old-epoch.md)
+- [A restart of the agent killed a command whose standard error had no reader](commands/reports-run-closed-stderr-kills-command.md)
+- [After Ctrl-C, a script continued with the command after `septet run`](commands/reports-run-ctrl-c-continues-script.md)
+- [One signal to the process group reached the command twice](commands/reports-run-group-signal-doubled.md)
+- [As process 1, `septet run` left orphans as zombies](commands/reports-run-pid1-zombies.md)
+- [A command that changed its user outlived a killed `septet run`](commands/reports-run-setuid-command-survives.md)
+- [`septet run` resets ignored signals, and dies of SIGRTMIN (open)](commands/reports-run-signals-that-go-hides.md)
 - [`septet run` passed on only eight signals](commands/run-drops-signals.md)
+- [Each `septet run` left a zombie in a container](commands/run-leaves-zombie-shells.md)
+- [The lost-datacenter runbook made a configuration invalid](commands/runbook-repeats-a-key.md)
+- [`safe-to-stop` permitted a stop that ended RSA signing](commands/safe-to-stop-ends-rsa.md)
+- [`log search`, `host report` and the status page omitted matches](commands/search-omits-matches.md)
 - [Searches hid a gap in the log, and the entries of an alias](commands/searches-hide-gaps-and-aliases.md)
 - [Searches omitted instances, a host's requests and the admins](commands/searches-omit-rows.md)
 - [Passwords survived the masking of URLs](commands/secrets-outside-well-formed-urls.md)
@@ -270,16 +330,22 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`status` said that writes were refused while they committed](commands/status-unreachable-members-as-refused-writes.md)
 - [An unreadable `suspect-key` stopped every start](commands/unreadable-suspect-key.md)
 - [A URL was taken for a relative path](commands/url-taken-for-a-path.md)
+- [`cert verify --allow-expired` failed after an RSA rotation](commands/verify-after-rsa-rotation.md)
 
 ## Consensus and log time
 
+- [One faulty replica stopped the service with well-formed messages](consensus/byzantine-large-messages-stop-service.md)
+- [A refused admin command exited with 4 while only control operations executed](consensus/cancellation-waits-for-service.md)
 - [Backups replaced a correct leader whose clock was a little behind](consensus/clocks-correct-leader-replaced.md)
 - [Writes stopped after unequal clocks stepped back](consensus/clocks-step-back-stops-writes.md)
 - [The limit on costly refusals changed execution without a state version](consensus/costly-limit-without-state-version.md)
-- [A `max_clock_skew` below the real skew prevented its own reversal](consensus/k4-clock-skew-blocks-its-reversal.md)
 - [Repeated calls for one request stopped the event loop, and hid or refused other callers](consensus/duplicate-calls.md)
+- [A removed operator's token could still add entries](consensus/ended-token-logs-cancellations.md)
+- [A `max_clock_skew` below the real skew prevented its own reversal](consensus/k4-clock-skew-blocks-its-reversal.md)
 - [A replica behind a gap verified every proposal again and again](consensus/lagging-replica-verifies-without-bound.md)
+- [A leader had valid requests refused by the order of its batches, and was not replaced](consensus/leader-arranges-refusals.md)
 - [A faulty leader or a view change replaced a batch that only logs held](consensus/leader-replaces-executed-batch.md)
+- [A lying replica committed a request that had been reported as rejected](consensus/liar-commits-rejected-request.md)
 - [A lying leader made every issuance time out, and was not replaced](consensus/liars-costly-batches.md)
 - [A lying leader added about 1,000 empty batches a second to the log](consensus/liars-empty-batches.md)
 - [One lying replica raised the cluster-wide alert for slow requests](consensus/liars-slow-requests-alert.md)
@@ -288,30 +354,49 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A new leader proposed a carried-over request again](consensus/new-leader-repeats-request.md)
 - [A request that was rejected at admission committed later](consensus/ordering-admission-refusal-commits.md)
 - [A rejected request committed later, with only correct replicas](consensus/ordering-rejected-request-commits.md)
+- [A request that a batch's limit had refused waited 10 s under the next leader](consensus/request-untimed-after-batch-limit.md)
+- [Two faulty members ended a correct leader's view](consensus/two-members-end-view.md)
 
 ## Endpoints and heartbeats
 
 - [The members abstain for good, and no process is marked](endpoints/abstention-without-end.md)
-- [One host's processes delay the withdrawals of all others](endpoints/shared-instances-fill-the-queue.md)
-- [Liars delay a mark with an expiring vote or a replayed nonce](endpoints/liars-spoil-polls.md)
-- [A starting process sends no heartbeat until it has its listing](endpoints/heartbeats-wait-for-the-listing.md)
+- [With asymmetric routes, a replica's UDP answers were lost](endpoints/asymmetric-route-drops-datagrams.md)
+- [`septet run` replaced an endpoint that had just been registered](endpoints/claim-replaces-a-recent-endpoint.md)
 - [Closing a client could log that its endpoints cannot be restored](endpoints/close-warns-about-down-mark.md)
 - [A program's Deregister succeeds and removes nothing](endpoints/deregister-keeps-a-commands-endpoint.md)
 - [A host whose mark was cleared warned that its endpoints cannot be restored](endpoints/down-mark-false-warning.md)
 - [After a fallback at the sender limit, `Submit` missed the call's entry](endpoints/fallback-hides-first-request.md)
 - [After a fallback and a key rotation, `Submit` rejects a call that has committed](endpoints/fallback-rotation-hides-commit.md)
+- [An agent's start removed an endpoint that a command had registered](endpoints/followup-agent-start-releases-command-endpoint.md)
+- [`Deregister` directly after `NewIdentity` left the endpoint](endpoints/followup-deregister-keeps-endpoint.md)
+- [After the lifetime was lowered, a restored endpoint lapsed once per lifetime](endpoints/followup-lowered-lifetime-lapses.md)
+- [A call that timed out cancelled a pending `SetAddress`](endpoints/followup-unknown-call-cancels-setaddress.md)
+- [A starting process sends no heartbeat until it has its listing](endpoints/heartbeats-wait-for-the-listing.md)
+- [A deregistered Consul service stayed in DNS for a lifetime](endpoints/history-consul-deregistered-service-stays.md)
+- [An instance that was added again had a certificate and no lease](endpoints/history-readded-instance-has-no-lease.md)
 - [A rotation of the host key dropped the repetition of a lost withdrawal](endpoints/history-rotation-drops-withdrawal.md)
+- [`septet run` took the instance of an unhealthy process](endpoints/hosts-claim-takes-unhealthy-instance.md)
 - [After a reboot, an endpoint rejoined without a successful probe](endpoints/hosts-dead-workload-rejoins-after-reboot.md)
+- [An endpoint with `SendHeartbeats` vanished after one lifetime](endpoints/hosts-heartbeat-endpoint-lapses.md)
+- [An endpoint with `SendHeartbeats` never returned after a mark](endpoints/hosts-heartbeat-endpoint-not-restored.md)
+- [A healthy instance did not rejoin its service while its renewal was refused](endpoints/hosts-refused-renewal-blocks-endpoint.md)
 - [An agent that resumed with an expired certificate withdrew a healthy endpoint](endpoints/hosts-resume-withdraws-endpoint.md)
+- [`septet run` could not take the only instance of a dead host](endpoints/hosts-run-cannot-take-over.md)
+- [`SetAddress("")` was ignored after `Register`](endpoints/hosts-setaddress-ignored.md)
 - [An agent needed up to 4 s to notice the end of packet loss](endpoints/hosts-slow-return-after-cut.md)
-- [A new Kubernetes leader withdrew ready pods, and registered an unready one](endpoints/kubernetes-successor-with-outdated-watch.md)
+- [An etcd compaction during a list withdrew all but 500 pods](endpoints/kubernetes-compaction-during-a-list.md)
+- [A pod that was deleted while a leader started stayed in lookups](endpoints/kubernetes-pod-deleted-during-a-failover.md)
 - [An ended pod stayed in lookups for over a minute after an outage of the API server](endpoints/kubernetes-removal-after-an-outage.md)
-- [`septet run` replaced an endpoint that had just been registered](endpoints/claim-replaces-a-recent-endpoint.md)
+- [A Service omitted ready pods](endpoints/kubernetes-service-omits-pods.md)
+- [Losing a machine with the leader and an API server withdrew every pod](endpoints/kubernetes-silent-api-server.md)
+- [A new Kubernetes leader withdrew ready pods, and registered an unready one](endpoints/kubernetes-successor-with-outdated-watch.md)
+- [Liars delay a mark with an expiring vote or a replayed nonce](endpoints/liars-spoil-polls.md)
+- [`septet run` replaced an endpoint that preceded its first entry](endpoints/listed-claim-replaces-endpoint.md)
+- [A call with an unknown outcome cancelled the repair of a lost release](endpoints/listed-unknown-call-keeps-lost-release.md)
 - [One leader kept a dead host in its service by stopping the log's age](endpoints/logtime-dead-host-stays.md)
 - [An instance moves on a mark that does not concern the request](endpoints/move-on-an-unrelated-mark.md)
 - [After a new join, the agent applied the endpoint of a refused service](endpoints/moves-rejoin-applies-refused-endpoint.md)
 - [After a new join, an unusable service made the agent register another service's former address](endpoints/operator-rejoin-registers-former-address.md)
-- [A host suspended the paths of its heartbeats, and was marked down after an outage](endpoints/suspended-heartbeat-paths.md)
 - [Two liars with wrong clocks had a live host marked down](endpoints/redated-round-repeats-a-liar.md)
 - [After a new join, an unchanged setting made the agent register a former address](endpoints/rejoin-registers-former-address.md)
 - [After a new join, two refused instances with one directory got their new endpoints](endpoints/rejoin-shared-directory-gets-endpoints.md)
@@ -322,11 +407,13 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A program that has met the sender limit keeps a dead agent's endpoints in DNS](endpoints/sender-limit-keeps-dead-agent.md)
 - [A registration dropped a running process from its endpoint](endpoints/senders-dropped-standbys.md)
 - [A host that returned with only Go programs stayed in `_down`](endpoints/senders-host-stays-marked-down.md)
+- [One host's processes delay the withdrawals of all others](endpoints/shared-instances-fill-the-queue.md)
 - [Crash loops exhausted a host's senders, and other programs were refused](endpoints/standby-crash-loop-exhausts-senders.md)
 - [Dial of a large service tried only four local endpoints](endpoints/standby-dial-skips-local-endpoints.md)
 - [An expired first certificate was pending for only 30 s](endpoints/standby-expired-svid-blocks-valid-one.md)
 - [A standby keeps a dead process's ports or endpoint in DNS](endpoints/standby-keeps-dead-registrations.md)
 - [A revocation changed a caller's default SVID until the renewal](endpoints/standby-revocation-changes-default-svid.md)
+- [A host suspended the paths of its heartbeats, and was marked down after an outage](endpoints/suspended-heartbeat-paths.md)
 - [A program from before state version 3 was no standby](endpoints/tokens-failed-restart-drops-endpoint.md)
 - [A call with an unknown outcome keeps a lost release from being repeated](endpoints/unknown-call-keeps-a-lost-release.md)
 
@@ -356,6 +443,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A stale process shortened the shared state file](client/client-statefile.md)
 - [`cert verify` failed for a valid certificate after eight cancelled root rotations](client/client-verify-after-cancelled-rotations.md)
 - [WaitForCredential returned a stored credential of a retired root](client/client-wait-returns-retired-credential.md)
+- [A key rotation during `log checkpoint` gave "no quorum"](client/core5-rotation-fails-checkpoint.md)
 - [A starting Go server accepts a revoked certificate](client/crl-superseded-at-start.md)
 - [Dials sent no server name](client/dial-sends-no-server-name.md)
 - [The first handshakes presented a revoked stored certificate](client/first-handshake-presents-revoked-certificate.md)
@@ -372,22 +460,25 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [After a recovery with a loss, one call committed twice](client/outcomes-loss-repeats-committed-call.md)
 - [Relays that replayed old heads made every request expire](client/relays-old-heads-expire-requests.md)
 - [Relays that served a host's other requests held one beyond the bound](client/relays-withhold-one-request.md)
-- [A slow refusal sent a request to more than three overloaded replicas](client/slow-refusal-duplicates-request.md)
 - [The agent held back a renewed certificate while the written one expired](client/renewal-withheld-past-expiry.md)
 - [`request submit` reports no quorum for an operator's request that is valid for over an hour](client/request-operator-validity-no-quorum.md)
+- [A request waited 3 s for dead relays, beside a working one](client/request-waits-for-dials-of-dead-relays.md)
 - [After a partition a new call failed at once with an unknown outcome](client/requests-call-fails-after-partition.md)
 - [WaitForCredential deadlocked in OnIssue](client/requests-wait-in-onissue.md)
 - [One stale replica failed a call if the host's clock was behind](client/requests-wrong-clock-stale-head.md)
+- [After an outage a call retried the dead replicas for as long again](client/retries-favour-dead-replicas.md)
+- [A slow refusal sent a request to more than three overloaded replicas](client/slow-refusal-duplicates-request.md)
 - [Records for the WAL grew without bound while its disk hung](client/unwritten-records-unbounded.md)
 - [Watch and the gRPC resolver missed the local endpoints of a large service](client/watch-misses-local-endpoints.md)
-- [After an outage a call retried the dead replicas for as long again](client/retries-favour-dead-replicas.md)
 
 ## Lookups and relays
 
 - [A burst from 40,000 hosts got lookups refused](names/burst-refuses-lookups.md)
+- [One faulty replica made a relay hold gigabytes of unverified replies](names/byzantine-future-epoch-exhausts-relay.md)
 - [A lying replica could fill a relay's memory with false versions](names/cancelling-steps-fill-a-relay.md)
 - [A delta made a resolver panic](names/delta-reads-a-pruned-node.md)
 - [One liar kept a mirror filling without end](names/fill-under-an-old-head.md)
+- [Lying relays and a forged load held a renewal for up to 16 minutes](names/forged-load-holds-a-renewal.md)
 - [A relay served a revoked host while a replica was partitioned](names/history-relay-serves-revoked-host.md)
 - [Stale lookups kept a host with a slow link from becoming fresh](names/hosts-fallback-saturates-slow-link.md)
 - [A fresh sync discarded the names that were cached in an outage](names/hosts-fresh-sync-evicts-stale-names.md)
@@ -426,7 +517,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A relay gave a host one share for each key that it had just retired](names/relay-admits-retired-keys.md)
 - [Any key could make a relay back off from all replicas](names/relay-charges-replicas-for-a-hosts-call.md)
 - [A relay's state file and a replica's pid file were written only once](names/relay-state-file-not-restored.md)
-- [Lying relays and a forged load held a renewal for up to 16 minutes](names/forged-load-holds-a-renewal.md)
+- [A CRL above 16 MiB crashed the relays](names/relays-long-crl-crashes-relays.md)
 - [Silent relays kept a resolver from the replicas after an outage](names/relays-prolong-an-outage.md)
 - [A resolver that had left its relays refused lookups although they worked again](names/resolver-stays-with-failing-replicas.md)
 - [A small request of a run kept the whole frame alive](names/run-keeps-its-frame-alive.md)
@@ -436,12 +527,14 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A starting or busy replica left dial probes unanswered](names/unanswered-dial-probes.md)
 - [A new stale watch aborted every sync that took over 3 s](names/watches-stale-watch-aborts-slow-syncs.md)
 - [Stale watches got ErrNotFresh when the quorum returned](names/watches-stale-watch-refused-after-outage.md)
+- [SRV, tag and alias names of withdrawn endpoints gave NXDOMAIN](names/withdrawn-name-is-nxdomain.md)
 
 ## Membership and replica keys
 
 - [A crashed pending member counted as healthy for seconds](membership/crashed-pending-member-counts-as-healthy.md)
 - [A pending member that had lost its ceremony seed stalled the change for good](membership/keys-pending-member-lost-seed.md)
 - [`member rotate` was lost if an earlier rotation request committed after it](membership/keys-rotation-missed.md)
+- [A member learned of its own rotation 3 s late](membership/late-announcement-delays-chain-fetch.md)
 - [While the log's time stood still, a membership activated without its new members](membership/logtime-activates-without-new-members.md)
 - [A membership activated although its new members were down](membership/loop-activates-without-new-members.md)
 - [A host did not use its configured address while the stored ones were silent](membership/loop-configured-address-unused.md)
@@ -463,8 +556,13 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 - [Open: one absent member blocks the first boot, a resharing and a root rotation](roots/absent-member-blocks-ceremonies.md)
 - [A liar could deliver a CRL or a certificate that OpenSSL cannot read](roots/bytes-after-the-signature.md)
+- [A replica's distribution point served a replaced CRL, or none for 30 s](roots/distribution-point-serves-replaced-crl.md)
+- [Workloads trusted the company's CA above an RSA root](roots/grants-company-crl-extends-rsa-trust.md)
+- [Valid admin requests crashed every replica, again at each start](roots/grants-key-state-overflow-crashes-replicas.md)
+- [Adding a retired RSA dealing again revived its revoked certificates](roots/grants-readded-dealing-revives-revoked.md)
 - [One host keeps a new root pending](roots/host-postpones-a-root.md)
 - [A CRL expired before the certificate that came with it was renewed](roots/known-crl-expires-between-renewals.md)
+- [A member that rotated its key while behind lost its share of an RSA root](roots/lagging-rotation-loses-rsa-share.md)
 - [`septet crl` needed a key](roots/operator-crl-needs-key.md)
 - [An older CRL of an extra root replaced a newer one](roots/reports-extra-root-crl-rollback.md)
 - [A restarted replica served a CRL that lacked a revocation](roots/restarted-replica-serves-old-crl.md)
@@ -516,15 +614,19 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [After a move to late volumes, the next boot with late volumes halted the cluster](storage/disks-second-late-mount-halts.md)
 - [A WAL from before the last compaction voted as a current one](storage/disks-wal-from-before-compaction.md)
 - [Replicas of 17dd522 could open upgraded data, and connect to upgraded peers](storage/downgrade-not-refused.md)
+- [A batch with more than 3 MiB of entries could not be fetched](storage/long-batch-cannot-be-fetched.md)
+- [A power loss hid a rollback of the last second's votes](storage/power-loss-hides-a-rollback-of-votes.md)
 - [One liar made the correct members prune retained entries after a recovery](storage/pruning-liar-deletes-retained-entries.md)
 - [The auditor and the snapshot repair ignored a raised retention](storage/raised-retention-is-ignored.md)
 - [`log mirror --repair` kept a damaged page of the epoch chain](storage/repair-keeps-damaged-chain-page.md)
 - [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
 - [A lowered retention made replicas download one snapshot in a loop](storage/retention-lowered-refetches-snapshot.md)
+- [A steady load stopped every scrub, and the replacement of a member](storage/steady-load-stops-repairs.md)
 - [A throttled job delayed the stop of a replica, and its appends](storage/throttle-delays-stop-and-append.md)
 
 ## Tests and checkers
 
+- [A chaos run reported a revocation that no client had made](testing/chaos-omits-last-revocation.md)
 - [A chaos test failed once after about 180 s, with a key rotation as its last output](testing/chaos-run-ends-after-rotation.md)
 - [The chaos run counted a signed loss as a violation when a survivor lagged](testing/chaos-survivors-lag-at-the-loss.md)
 - [The history checker refused the revocation of a carried certificate](testing/checker-carried-certificate-revoked.md)
@@ -544,6 +646,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Workload API, ACME and stock servers
 
 - [A hung state directory stops all ACME orders](connectors/acme-hung-account-directory.md)
+- [An ACME certificate ignored its instance's lifetime](connectors/acme-ignores-lifetime.md)
 - [No ACME client can register while the state directory is very slow](connectors/acme-slow-disk-refuses-accounts.md)
 - [A claim released the instance of a Consul registration](connectors/claim-releases-consul-registration.md)
 - [One instance's ACME accounts stopped the whole agent](connectors/connectors-acme-accounts-stop-agent.md)
@@ -563,6 +666,16 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [With a damaged state file, a restarted agent never loaded its stored credentials](connectors/connectors-state-file-drops-svid.md)
 - [The agent did not restore the name of an unhealthy instance](connectors/connectors-unhealthy-endpoint-not-restored.md)
 - [The Workload API withheld a valid SVID while another was being issued](connectors/connectors-workload-api-blackout.md)
+- [A Consul check that failed on a full disk passed again after a restart](connectors/disks-consul-failed-save-revives-instance.md)
+- [Consul registrations waited for each other without a quorum](connectors/history-consul-calls-queue-without-quorum.md)
+- [A restart returned a failed Consul instance to DNS](connectors/history-consul-restart-revives-failed-check.md)
+- [Consul's API confirmed a registration that the cluster had not seen](connectors/listed-consul-accepts-without-quorum.md)
+- [Consul's API reported the last instances of dead hosts as passing](connectors/listed-consul-passes-dead-host.md)
+- [A Consul service was deregistered just after it had registered again](connectors/reports-reregistered-service-deregistered.md)
+- [Consul's API returned a service name in lower case](connectors/reports-service-name-case.md)
+- [Traefik gave all instances with one service ID the same status](connectors/reports-traefik-same-service-id.md)
+- [Traefik's watch kept routing to a critical instance](connectors/reports-traefik-watch-misses-failures.md)
+- [A restart revived a Consul check whose TTL had expired](connectors/reports-ttl-revived-by-restart.md)
 - [After a revocation and a new join, a caller briefly got another default SVID](connectors/skipped-rejoin-changes-default.md)
 - [A rejected instance that moves to the front blocks a caller's SVIDs after a restart in an outage](connectors/skipped-reorder-blocks-svids.md)
 - [A stale entry in skipped-instances.json changed a caller's default SVID](connectors/skipped-stale-entry-changes-default.md)
