@@ -89,5 +89,6 @@ func (r *reaper) startShell(script string, attributes *syscall.SysProcAttr) *she
 func (s *shell) stop() childExit {
 	s.input.Close()
 	_ = s.process.Signal(syscall.SIGCONT) // Job control may have stopped it.
+	_ = s.process.Release()               // This closes its descriptor, and fails only on Windows.
 	return <-s.exit
 }

@@ -176,3 +176,20 @@ func TestRunnerLeavesNoOrphans(t *testing.T) {
 	runner.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
 	startRunner(t, runner)("none")
 }
+
+func TestSignalsLeakNoDescriptors(t *testing.T) {
+	const signalCount = 40
+	runner := newRoleCommand("runner")
+	runner.Env = append(runner.Env, "GOGC=off") // A collection would close them.
+	requireLine := startRunner(t, runner)
+	requireLine("ready")
+	countDescriptors := func() int { return len(testutil.Must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", runner.Process.Pid)))) }
+	initialCount := countDescriptors()
+	for range signalCount {
+		testutil.RequireNoError(t, runner.Process.Signal(syscall.SIGUSR1))
+		requireLine(syscall.SIGUSR1.String())
+	}
+	if count := countDescriptors(); count >= initialCount+signalCount/2 {
+		t.Errorf("the runner has %d descriptors after %d signals, and had %d", count, signalCount, initialCount)
+	}
+}
