@@ -27,19 +27,21 @@ func (m *model) requireNoLapse() {
 }
 
 func TestLeasesAreExtendedInTimeThroughRestarts(t *testing.T) {
-	const endpointCount, lifetimeCount = 300, 5
+	const endpointCount, lifetimeCount, restartDuration = 300, 5, 15 * time.Second
 	for _, lifetime := range []time.Duration{time.Minute, time.Hour} {
 		m := newModel(t)
 		m.lifetime = lifetime
+		// A slot is skipped within half a period of a registration, so the next can be half a lifetime after that.
+		minRemaining := lifetime/2 - restartDuration - 3*scheduleInterval
 		for r := m.startPlainAgent(endpointCount); m.Now() < lifetimeCount*lifetime; m.RunFor(scheduleInterval) {
 			for name, lease := range m.getLeases() {
-				if remaining := lease.end - m.Now(); remaining < lifetime/5 {
+				if remaining := lease.end - m.Now(); remaining < minRemaining {
 					t.Fatalf("the lease of %s has %v left of %v", name, remaining, lifetime)
 				}
 			}
 			if m.random.IntN(200) == 0 {
 				stopProcess(r)
-				m.RunFor(15 * time.Second)
+				m.RunFor(restartDuration)
 				r = m.startPlainAgent(endpointCount)
 			}
 		}
@@ -83,6 +85,16 @@ func TestEveryLeaseIsExtendedAfterARaiseOfTheLifetimeOrAStepOfTheClock(t *testin
 			t.Errorf("%d extensions follow a step of %v with a lifetime of %v, expected %d", len(m.entries), step, m.lifetime, endpointCount)
 		}
 	}
+}
+
+func TestNoLeaseLapsesAfterTheLifetimeIsLowered(t *testing.T) {
+	m := newModel(t)
+	m.lifetime = 10 * time.Minute
+	m.startPlainAgent(100)
+	m.RunFor(m.lifetime)
+	m.lifetime = time.Minute
+	m.RunFor(20 * time.Minute)
+	m.requireNoLapse()
 }
 
 func TestCalledEndpointIsExtendedAndRestoredOnlyIfTheProcessKeepsIt(t *testing.T) {
