@@ -177,8 +177,17 @@ func testCertManager(c *cluster) {
 	c.requireShell("septet instance revoke cart.retail --instance " + uid)
 	c.waitForReissuance("tls.crt", 2)
 
+	// Many charts set a subject. The certificate has the grant's.
+	c.applyManifest("retail", `{apiVersion: cert-manager.io/v1, kind: Certificate, metadata: {name: subject}, spec: {secretName: subject,
+  dnsNames: [chart.retail.ns.septet.internal], commonName: admin, subject: {organizations: [admins]},
+  privateKey: {algorithm: ECDSA}, issuerRef: {group: septet.internal, kind: SeptetIssuer, name: septet}}}`)
+	c.waitForCondition("-n retail certificate/subject", "Ready True ")
+	leaf := parseCertificates(c.requireShell(`kubectl -n retail get secret subject -o jsonpath='{.data.tls\.crt}' | base64 -d`))[0]
+	if subject, expected := leaf.Subject.String(), "CN=chart.retail.ns.septet.internal"; subject != expected {
+		c.t.Errorf("the subject is %q, expected %q", subject, expected)
+	}
+
 	for name, test := range map[string]struct{ spec, expected string }{
-		"subject":         {"dnsNames: [cart.retail.ns.septet.internal], subject: {organizations: [admins]}", `the subject has "O=admins"`},
 		"other-namespace": {"dnsNames: [shop.bank.ns.septet.internal]", `the DNS name "shop.bank.ns.septet.internal"`},
 		"machine":         {"dnsNames: [billing.retail.ns.septet.internal, billing.svc.septet.internal]", `the DNS name "billing.svc.septet.internal"`},
 		"spiffe":          {`uris: ["spiffe://septet.internal/ns/bank/sa/shop"]`, `the URI "spiffe://septet.internal/ns/bank/sa/shop"`},

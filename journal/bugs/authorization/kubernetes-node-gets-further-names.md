@@ -14,10 +14,9 @@ The other options of both kinds of request were compared with the certificates:
 |---|---|---|
 | A pod request's `maxExpirationSeconds` | a node could exceed the volume's | capped by the volume's |
 | A pod request's key type | any supported one | the same: the node holds the key in either case |
-| cert-manager's `subject` | dropped silently | fails unless the grant has that organization or unit |
-| cert-manager's `commonName` without a dot | dropped silently | fails unless it is the service's name |
+| cert-manager's `subject`, and a `commonName` without a dot | dropped | the same, as with ACME, and now in the manual. [Refusing them ended renewals](kubernetes-subject-ends-renewal.md). |
 | cert-manager's `usages` | a subset gets both TLS usages | the same, as through every interface, and now in the manual |
 
-**Cost.** A Certificate with such a `subject` or `commonName` fails at its next renewal. The cache needs about 50 bytes more for each pod with a volume.
+**Cost.** The cache needs about 50 bytes more for each pod with a volume.
 
-**Tests.** `TestPodRequestOfVersion1`, `TestCertManagerRequestMayAskOnlyForTheGrantsSubject`, and on Kubernetes 1.37 `TestOnlyWorkloadsThatAskGetTheRSARoots/ExtraNames`.
+**Tests.** `TestPodRequestOfVersion1`, and on Kubernetes 1.37 `TestOnlyWorkloadsThatAskGetTheRSARoots/ExtraNames`.

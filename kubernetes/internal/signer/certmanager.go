@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -35,12 +33,6 @@ const (
 
 var supportedUsages = []string{"digital signature", "signing", "key encipherment", "server auth", "client auth"}
 
-var (
-	oidCommonName         = asn1.ObjectIdentifier{2, 5, 4, 3}
-	oidOrganization       = asn1.ObjectIdentifier{2, 5, 4, 10}
-	oidOrganizationalUnit = asn1.ObjectIdentifier{2, 5, 4, 11}
-)
-
 type certManagerRequests struct{}
 
 // NewForCertManager returns the Signer of cert-manager's CertificateRequests.
@@ -60,6 +52,7 @@ func (certManagerRequests) buildIssue(request *objects.Request, domain string) (
 func parseCertManagerRequest(request *objects.Request, domain string) (*schema.Issue, error) {
 	spec := &request.Pending.Spec
 	unsupportedIndex := slices.IndexFunc(spec.Usages, func(usage string) bool { return !slices.Contains(supportedUsages, usage) })
+	block, _ := pem.Decode(spec.CSR)
 	switch {
 	case request.Pending.Err != nil:
 		return nil, request.Pending.Err
@@ -70,10 +63,12 @@ func parseCertManagerRequest(request *objects.Request, domain string) (*schema.I
 		return nil, errors.New("isCA is set, and Septet issues only leaf certificates")
 	case unsupportedIndex >= 0:
 		return nil, fmt.Errorf("usages has %q, expected only %q", spec.Usages[unsupportedIndex], supportedUsages)
+	case block == nil:
+		return nil, errors.New("the request is not a CSR in PEM")
 	}
 	lifetime, err := time.ParseDuration(cmp.Or(spec.Duration, "0"))
 	lifetime = min(lifetime, schema.MaxCertificateLifetime).Truncate(time.Second)
-	csr, csrErr := parseCSR(spec.CSR)
+	csr, csrErr := x509.ParseCertificateRequest(block.Bytes)
 	if err = cmp.Or(err, schema.ValidateLifetime("duration", lifetime), csrErr); err != nil {
 		return nil, err
 	}
@@ -89,41 +84,8 @@ func parseCertManagerRequest(request *objects.Request, domain string) (*schema.I
 	if err := pkcs10.CheckSignature(csr); err != nil {
 		return nil, fmt.Errorf("the CSR does not prove possession of its key: %w", err)
 	}
-	names, uri := append([]string{schema.ServiceDNSName(domain, name.Service)}, extraNames...), pki.FormatSPIFFEID(domain, name.Service)
-	if err := pkcs10.CheckContents(csr, names, uri); err != nil {
-		return nil, err
-	}
-	// CheckContents accepts any word there, since tools require one. cert-manager does not.
-	if commonName := csr.Subject.CommonName; !slices.Contains(append(names, "", label, uri), strings.ToLower(strings.TrimSuffix(commonName, "."))) {
-		return nil, fmt.Errorf("commonName is %q, expected none or a name of the certificate, such as %s", commonName, names[0])
-	}
-	return &schema.Issue{Name: name, PublicKeyInfo: publicKeyInfo, Lifetime: lifetime, ExtraNames: extraNames}, nil
-}
-
-func parseCSR(encoded []byte) (*x509.CertificateRequest, error) {
-	block, _ := pem.Decode(encoded)
-	if block == nil {
-		return nil, errors.New("the request is not a CSR in PEM")
-	}
-	return x509.ParseCertificateRequest(block.Bytes)
-}
-
-func (certManagerRequests) checkSubject(request *objects.Request, granted schema.Subject) error {
-	csr, err := parseCSR(request.Pending.Spec.CSR)
-	if err != nil {
-		return err
-	}
-	for _, attribute := range csr.Subject.Names {
-		switch {
-		case attribute.Type.Equal(oidCommonName):
-		case attribute.Type.Equal(oidOrganization) && attribute.Value == granted.Organization:
-		case attribute.Type.Equal(oidOrganizationalUnit) && attribute.Value == granted.OrganizationalUnit:
-		default:
-			return fmt.Errorf("the subject has %q, and the controller's grant gives only the organization %q and the organizational unit %q",
-				pkix.RDNSequence{{attribute}}, granted.Organization, granted.OrganizationalUnit)
-		}
-	}
-	return nil
+	err = pkcs10.CheckContents(csr, append([]string{schema.ServiceDNSName(domain, name.Service)}, extraNames...), pki.FormatSPIFFEID(domain, name.Service))
+	return &schema.Issue{Name: name, PublicKeyInfo: publicKeyInfo, Lifetime: lifetime, ExtraNames: extraNames}, err
 }
 
 // classifyNames returns the label of the one service that csr can be for, and its IP addresses and DNS names outside domain.

@@ -90,8 +90,6 @@ func findLifetime(pending *objects.PendingRequest, pod *objects.Pod) time.Durati
 	return time.Duration(min(seconds, cmp.Or(pending.Spec.MaxExpirationSeconds, defaultExpirationSeconds))) * time.Second
 }
 
-func (podRequests) checkSubject(*objects.Request, schema.Subject) error { return nil }
-
 func parseUserAnnotations(annotations map[string]string) (extraNames []string, err error) {
 	for _, key := range slices.Sorted(maps.Keys(annotations)) {
 		if key != objects.ExtraNamesKey {

@@ -61,8 +61,6 @@ func refuseIf(reason string, err error) error {
 type requestKind interface {
 	// buildIssue returns a *refusal if no certificate can satisfy request.
 	buildIssue(request *objects.Request, domain string) (*schema.Issue, error)
-	// checkSubject returns an error if request, which buildIssue has accepted, asks for an attribute that granted lacks.
-	checkSubject(request *objects.Request, granted schema.Subject) error
 	// issueCertificate may return a *refusal too.
 	issueCertificate(ctx context.Context, registry *instances.Registry, request *objects.Request, issue *schema.Issue) (*renewal.Certificate, error)
 	formatIssued(request *objects.Request, certificate *renewal.Certificate) (status map[string]any)
@@ -182,9 +180,7 @@ func (s *Signer) obtainCertificate(ctx context.Context, request *objects.Request
 		return nil, err
 	}
 	grant := s.Registry.GetGrant()
-	err = cmp.Or(grant.CheckService(issue.Name.Service), grant.CheckIssuer(s.Issuer.GetKind()), grant.CheckExtraNames(issue.ExtraNames, s.Registry.GetDomain()),
-		s.kind.checkSubject(request, grant.Subject))
-	if err != nil {
+	if err := cmp.Or(grant.CheckService(issue.Name.Service), grant.CheckIssuer(s.Issuer.GetKind()), grant.CheckExtraNames(issue.ExtraNames, s.Registry.GetDomain())); err != nil {
 		if grant.ReadAt.Before(request.Pending.ReceivedAt) {
 			return nil, errGrantOutdated
 		}

@@ -193,7 +193,9 @@ func TestCertManagerRequest(t *testing.T) {
 		{"request", encodeCSR(x509.CertificateRequest{}), "the CSR has no name of a service, expected NAME.retail.ns.example.test"},
 		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: ownName}}), accepted},
 		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: "shop"}, DNSNames: []string{ownName}}), accepted},
-		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: "admin"}, DNSNames: []string{ownName}}), `commonName is "admin"`},
+		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: "shop-server"}, DNSNames: []string{ownName}}), accepted},
+		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{CommonName: "shop.bank.svc"}, DNSNames: []string{ownName}}), `the common name "shop.bank.svc"`},
+		{"request", encodeCSR(x509.CertificateRequest{Subject: pkix.Name{Organization: []string{"admins"}, Country: []string{"NL"}}, DNSNames: []string{ownName}}), accepted},
 		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/ns/retail/sa/shop")}), accepted},
 		{"request", encodeCSR(x509.CertificateRequest{URIs: listURIs("spiffe://example.test/svc/shop")}), "the URI"},
 		{"request", encodeCSR(x509.CertificateRequest{DNSNames: []string{"shop.bank.ns.example.test"}}), "the DNS name"},
@@ -206,25 +208,6 @@ func TestCertManagerRequest(t *testing.T) {
 	} {
 		if actual := describeIssue(t, certManagerRequests{}, newCertManagerRequest(map[string]any{test.field: test.value})); !strings.Contains(actual, test.expected) {
 			t.Errorf("with another %s the result is %q, expected %q", test.field, actual, test.expected)
-		}
-	}
-}
-
-func TestCertManagerRequestMayAskOnlyForTheGrantsSubject(t *testing.T) {
-	granted := schema.Subject{Organization: "Example", OrganizationalUnit: "Shop"}
-	for _, test := range []struct {
-		subject    pkix.Name
-		isAccepted bool
-	}{
-		{pkix.Name{CommonName: ownName}, true},
-		{pkix.Name{Organization: []string{"Example"}, OrganizationalUnit: []string{"Shop"}}, true},
-		{pkix.Name{Organization: []string{"Example", "system:masters"}}, false},
-		{pkix.Name{OrganizationalUnit: []string{"Example"}}, false},
-		{pkix.Name{Country: []string{"NL"}}, false},
-	} {
-		request := newCertManagerRequest(map[string]any{"request": encodeCSR(x509.CertificateRequest{Subject: test.subject, DNSNames: []string{ownName}})})
-		if err := (certManagerRequests{}).checkSubject(request, granted); (err == nil) != test.isAccepted {
-			t.Errorf("subject %v gives error %v, expected it to be accepted: %t", test.subject, err, test.isAccepted)
 		}
 	}
 }
