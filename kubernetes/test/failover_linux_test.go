@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -157,5 +158,52 @@ func TestLossOfTheLeaderAndItsAPIServerWithdrawsNoEndpoint(t *testing.T) {
 	c.requireShell("kubectl -n retail delete pod deleted --force")
 	c.waitForCondition(c.requestPodCertificate(staying), issuedCondition)
 	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443")
+	stopWatch()
+}
+
+type connectionGateKey struct{}
+
+// startHTTP2Proxy puts a proxy in the controller's kubeconfig, for the controllers that start later. Until resume, the connections
+// that are open at stallConnections answer pings and no request, as if their API server had lost etcd.
+func (c *cluster) startHTTP2Proxy() (stallConnections func() (resume func())) {
+	config, p := c.loadKubeconfig("septet-controller"), &watchProxy{gate: new(sync.RWMutex)}
+	reverse := httputil.NewSingleHostReverseProxy(testutil.Must(url.Parse(config.Host)))
+	reverse.Transport, reverse.FlushInterval = testutil.Must(rest.TransportFor(config)), -1
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		reverse.ServeHTTP(gatedWriter{response, request.Context().Value(connectionGateKey{}).(*sync.RWMutex)}, request)
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return context.WithValue(ctx, connectionGateKey{}, p.gate)
+	}
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	c.t.Cleanup(server.CloseClientConnections)
+	c.requireShell(`export KUBECONFIG=septet-controller.kubeconfig
+		kubectl config set-cluster proxy --insecure-skip-tls-verify --server ` + server.URL + ` && kubectl config set-context test --cluster proxy`)
+	return p.pauseWatches
+}
+
+func TestControllerLeavesAnAPIServerThatAnswersOnlyPings(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	c := startCluster(t, devcluster.Options{})
+	c.installWithoutPods()
+	stallConnections := c.startHTTP2Proxy()
+	c.startController(1)
+	c.createNamespace("retail", "shop")
+	c.applyManifest("retail", formatService("shop"))
+	staying := c.createReadyPod(newPod("retail", "staying", "shop"), "10.244.0.1")
+	stopWatch := c.forbidWithdrawal(shopQuery.Service, "10.244.0.1:8443")
+	c.createReadyPod(newPod("retail", "deleted", "shop"), "10.244.0.2")
+	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443", "10.244.0.2:8443")
+
+	resume := stallConnections()
+	defer resume()
+	c.requireShell("kubectl -n retail delete pod deleted --force")
+	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443")
+	c.waitForCondition(c.requestPodCertificate(staying), issuedCondition)
 	stopWatch()
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -90,17 +91,21 @@ type issuerState struct {
 
 // Run returns nil when ctx ends. It returns an error if the API server gains or loses one of objects.APIs, so that the pod restarts.
 func Run(ctx context.Context, config Config) error {
+	server, err := newConnection(config.Kubernetes)
+	if err != nil {
+		return err
+	}
 	// A request that hangs must fail in time for a retry.
 	boundedConfig := rest.CopyConfig(config.Kubernetes)
 	boundedConfig.Timeout = renewDeadline / 2
-	discoveryClient, discoveryErr := discovery.NewDiscoveryClientForConfig(config.Kubernetes)
-	leases, leasesErr := coordinationv1client.NewForConfig(boundedConfig)
-	core, coreErr := corev1client.NewForConfig(config.Kubernetes)
+	discoveryClient, discoveryErr := discovery.NewDiscoveryClientForConfigAndClient(config.Kubernetes, server.newBoundedClient(discoveryTimeout))
+	leases, leasesErr := coordinationv1client.NewForConfigAndClient(boundedConfig, server.newBoundedClient(boundedConfig.Timeout))
+	core, coreErr := corev1client.NewForConfigAndClient(config.Kubernetes, server.httpClient)
 	if err := errors.Join(discoveryErr, leasesErr, coreErr); err != nil {
 		return err
 	}
 	c := &controller{Config: config}
-	if err := c.createStores(discoveryClient); err != nil {
+	if err := c.createStores(discoveryClient, server.httpClient); err != nil {
 		return err
 	}
 	reader, err := blocking.NewForController(config.Septet, "")
@@ -136,6 +141,13 @@ func Run(ctx context.Context, config Config) error {
 			return httpserver.Serve(ctx, c.Listener, c.status.newHandler(c.issuers), c.Logger)
 		},
 		func(ctx context.Context) error { return c.watchAPIs(ctx, discoveryClient) },
+		func(ctx context.Context) error {
+			reconnectAfterFailures(ctx, func(ctx context.Context) error {
+				_, err := leases.Leases(config.Namespace).Get(ctx, name, metav1.GetOptions{})
+				return err
+			}, server.dialer.CloseAll, c.Logger)
+			return nil
+		},
 		func(ctx context.Context) error {
 			c.status.hasCache.Store(c.waitForStores(ctx))
 			return nil
@@ -184,11 +196,11 @@ func runAll(ctx context.Context, tasks ...func(context.Context) error) error {
 	return group.Wait()
 }
 
-func (c *controller) createStores(server discovery.ServerResourcesInterface) (err error) {
+func (c *controller) createStores(server discovery.ServerResourcesInterface, httpClient *http.Client) (err error) {
 	if c.apis, err = objects.DiscoverAPIs(server); err != nil {
 		return err
 	}
-	if c.client, err = client.NewWithWatch(c.Kubernetes, client.Options{}); err != nil {
+	if c.client, err = client.NewWithWatch(c.Kubernetes, client.Options{HTTPClient: httpClient}); err != nil {
 		return err
 	}
 	for _, issuer := range objects.Issuers {
