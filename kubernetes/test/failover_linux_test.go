@@ -136,6 +136,22 @@ func (c *cluster) startTCPProxy() (silenceConnections func()) {
 	return func() { generation.Add(1) }
 }
 
+// requireProgressAfterFault checks that a ready pod stays and gets a certificate, and that a deleted one leaves.
+func (c *cluster) requireProgressAfterFault(injectFault func()) {
+	c.createNamespace("retail", "shop")
+	c.applyManifest("retail", formatService("shop"))
+	staying := c.createReadyPod(newPod("retail", "staying", "shop"), "10.244.0.1")
+	stopWatch := c.forbidWithdrawal(shopQuery.Service, "10.244.0.1:8443")
+	c.createReadyPod(newPod("retail", "deleted", "shop"), "10.244.0.2")
+	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443", "10.244.0.2:8443")
+
+	injectFault()
+	c.requireShell("kubectl -n retail delete pod deleted --force")
+	c.waitForCondition(c.requestPodCertificate(staying), issuedCondition)
+	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443")
+	stopWatch()
+}
+
 func TestLossOfTheLeaderAndItsAPIServerWithdrawsNoEndpoint(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
@@ -146,19 +162,10 @@ func TestLossOfTheLeaderAndItsAPIServerWithdrawsNoEndpoint(t *testing.T) {
 	leader := c.startController(1)
 	c.waitForMetric(1, "septet_kubernetes_leader 1")
 	c.startController(2)
-	c.createNamespace("retail", "shop")
-	c.applyManifest("retail", formatService("shop"))
-	staying := c.createReadyPod(newPod("retail", "staying", "shop"), "10.244.0.1")
-	stopWatch := c.forbidWithdrawal(shopQuery.Service, "10.244.0.1:8443")
-	c.createReadyPod(newPod("retail", "deleted", "shop"), "10.244.0.2")
-	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443", "10.244.0.2:8443")
-
-	leader.Kill()
-	silenceConnections()
-	c.requireShell("kubectl -n retail delete pod deleted --force")
-	c.waitForCondition(c.requestPodCertificate(staying), issuedCondition)
-	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443")
-	stopWatch()
+	c.requireProgressAfterFault(func() {
+		leader.Kill()
+		silenceConnections()
+	})
 }
 
 type connectionGateKey struct{}
@@ -193,17 +200,5 @@ func TestControllerLeavesAnAPIServerThatAnswersOnlyPings(t *testing.T) {
 	c.installWithoutPods()
 	stallConnections := c.startHTTP2Proxy()
 	c.startController(1)
-	c.createNamespace("retail", "shop")
-	c.applyManifest("retail", formatService("shop"))
-	staying := c.createReadyPod(newPod("retail", "staying", "shop"), "10.244.0.1")
-	stopWatch := c.forbidWithdrawal(shopQuery.Service, "10.244.0.1:8443")
-	c.createReadyPod(newPod("retail", "deleted", "shop"), "10.244.0.2")
-	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443", "10.244.0.2:8443")
-
-	resume := stallConnections()
-	defer resume()
-	c.requireShell("kubectl -n retail delete pod deleted --force")
-	c.waitForAddresses(shopQuery, "10.1.0.1:1", "10.244.0.1:8443")
-	c.waitForCondition(c.requestPodCertificate(staying), issuedCondition)
-	stopWatch()
+	c.requireProgressAfterFault(func() { t.Cleanup(stallConnections()) })
 }
