@@ -142,3 +142,16 @@ func TestDeletedFilesDoNotWaitForTheBackoffOfAReloadCommand(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(service.Files.Directory))
 	waitForFiles(t, a.client, service.Files.Directory, 0)
 }
+
+func TestAgentIsUnreadyUntilTheUsersOfClaimsAreKnown(t *testing.T) {
+	t.Parallel()
+	host := &config.Host{Agent: config.Agent{APISocket: filepath.Join(makeShortDirectory(t), "agent.sock")}}
+	a := newTestAgent(host, newTestClient(t, mockcluster.Start(t, time.Hour), client.GenerateSigningKey()))
+	a.claimRules.applyMutex.Lock() // This blocks the lookups, as a hung user database would.
+	unblock := sync.OnceFunc(a.claimRules.applyMutex.Unlock)
+	defer unblock()
+	getStatus := runWithStatusListener(t, a)
+	waitForProblem(t, getStatus, "septet run has no socket")
+	unblock()
+	waitForProblem(t, getStatus, "")
+}

@@ -43,9 +43,6 @@ type claimServer struct {
 
 // serveClaims is the component that gives instances to the processes that the [[claim]] rules allow.
 func (a *agent) serveClaims(ctx context.Context) error {
-	if a.host.Agent.APISocket == "" {
-		return nil
-	}
 	s, routes := &claimServer{agent: a, lifetime: ctx}, http.NewServeMux()
 	routes.HandleFunc("POST "+claimapi.ClaimsPath, s.handleClaim)
 	routes.HandleFunc("POST "+claimapi.WorkloadAPIPath, s.handleWorkloadAPI)

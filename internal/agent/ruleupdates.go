@@ -9,6 +9,8 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 )
 
+var errRulesPending = errors.New("the user database has not answered for the [[claim]] rules, so no instance of the previous agent is released")
+
 // ruleUpdates gives the configured claim rules to the claimSet, which looks up their users and may therefore block.
 type ruleUpdates struct {
 	// applyMutex orders the lookups.
@@ -46,8 +48,18 @@ func (a *agent) updateClaimRules(rules []config.ClaimRule) {
 
 // serveClaimsAfterRules is the component serveClaims. Without the rules it would refuse, and so end, the claims of the previous agent.
 func (a *agent) serveClaimsAfterRules(ctx context.Context) error {
+	if a.host.Agent.APISocket == "" {
+		return nil
+	}
 	select {
 	case <-a.claimRules.applied:
+		return a.serveClaims(ctx)
+	default:
+		a.reportProblem(&a.apiSocketProblem, "cannot open agent.api_socket", errRulesPending)
+	}
+	select {
+	case <-a.claimRules.applied:
+		a.apiSocketProblem.err.Store(nil)
 		return a.serveClaims(ctx)
 	case <-ctx.Done():
 		return nil
