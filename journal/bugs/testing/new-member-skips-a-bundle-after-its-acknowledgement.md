@@ -5,4 +5,8 @@
 It was none. The log passed 768 entries between the last new member's acknowledgement and its activation. The test withholds entries, so that member reached the boundary by a snapshot, and lacked the
 bundle that had just been completed. It reported that, so the health margin was true, and the other six members held every entry. The test reads each log at once, and leaves the backfill no time.
 
-The test is unchanged, and passes unless a bundle ends in that interval.
+The test's log ends a few entries below 768. With five more registrations at its start it failed, and with 3, 7, 9, 15 or 22 it passed.
+
+The fault was the test's: every member, though correct, refused every fetch of entries, also of those that it had just committed. A new member could then advance only by snapshots.
+Now only the entries of the first two bundles are withheld. So a new member still starts from a snapshot and waits for a slow backfill, and then follows by entries. The assertions are unchanged, and the
+test passes with 0 and with 4 to 10 more registrations.
