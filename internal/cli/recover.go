@@ -178,5 +178,13 @@ func describeRecovery(plan *schema.RecoveryPlan) string {
 	}
 	lines = append(lines, fmt.Sprintf("admins: %d of %s", plan.Control.Admins.Threshold, plan.Control.Admins.Keys),
 		"parameters: "+config.SummarizeParameters(plan.Control.Parameters))
+	operations, err := state.ListRecordedOperations(&plan.Control)
+	if err != nil {
+		lines = append(lines, fmt.Sprintf("DO NOT SIGN: this program cannot read the roots and the pending members: %v", err))
+	}
+	for _, operation := range operations {
+		description, _ := describeOperation(operation)
+		lines = append(lines, "keep in force: "+description)
+	}
 	return strings.Join(lines, "\n")
 }

@@ -3,7 +3,10 @@ package cli
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/testing/audittest"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
 )
@@ -25,5 +28,31 @@ func TestDescriptionOfARecoveryNamesEachLoss(t *testing.T) {
 		if text := describeRecovery(plan); !strings.Contains(text, expected) || strings.Contains(text, "LOSE") != plan.AcceptsLoss() {
 			t.Errorf("the description is %q, expected %q, and LOSE only for a loss", text, expected)
 		}
+	}
+}
+
+func TestDescriptionOfARecoveryNamesTheAuthorityInItsKeyState(t *testing.T) {
+	log := audittest.NewLog(disk.Directory(t.TempDir()), schema.DefaultParameters(time.Hour))
+	rsaRoot := log.AddRSARoot()
+	added := schema.Member{Name: "r8", Datacenter: "east", Address: "r8.invalid:7700", SigningKey: schema.PublicKeyOf(verifytest.DeriveKey("r8"))}
+	operations := []schema.Operation{
+		&schema.SetExtraRoot{ExtraRoot: schema.ExtraRoot{Name: "legacy", Certificate: []byte("certificate"), RevocationList: []byte("list")}},
+		&schema.SetDistributionPoint{URL: "http://crl.test"},
+		&schema.ChangeMembership{Remove: []string{"r7"}, Add: []schema.Member{added}, AcceptsLogLoss: true},
+	}
+	for _, operation := range operations {
+		log.Execute(log.Sign("admin", operation))
+	}
+	log.Publish()
+	plan := log.PlanRecovery(log)
+	text := describeRecovery(plan)
+	for _, operation := range append(operations, &schema.ActivateRSARoot{Root: rsaRoot}) {
+		if expected, _ := describeOperation(operation); !strings.Contains(text, expected) {
+			t.Errorf("the description is %q, expected %q", text, expected)
+		}
+	}
+	plan.Control.KeyState = nil
+	if text := describeRecovery(plan); !strings.Contains(text, "DO NOT SIGN") {
+		t.Errorf("the description of an unreadable key state is %q, expected DO NOT SIGN", text)
 	}
 }
