@@ -56,10 +56,12 @@ func newCertVerifyCommand() *cobra.Command {
 		// The cluster's time counts too: a slow local clock must not pass a certificate that has left the CRL.
 		isExpired := now.After(leaf.NotAfter) || list != nil && list.ThisUpdate.After(leaf.NotAfter)
 		// The bundle of an expired certificate may have RSA roots that have since retired, of which the cluster keeps no record.
+		var bundleError string
 		if bundleErr := s.checkBundleFile(ctx, arguments[0]); bundleErr != nil && !isExpired {
 			return bundleErr
 		} else if bundleErr != nil {
-			caveat += fmt.Sprintf("do not trust the bundle any longer: %v\n", bundleErr)
+			bundleError = bundleErr.Error()
+			caveat += "do not trust the bundle any longer: " + bundleError + "\n"
 		}
 		var verdict string
 		switch root := s.Bundle().FindIssuer(leaf); {
@@ -81,8 +83,9 @@ func newCertVerifyCommand() *cobra.Command {
 		}
 		result := struct {
 			certificateSummary
-			RevocationChecked bool `json:"revocation_checked"`
-		}{summarizeCertificate(&credential.Certificate), !skipRevocation && !isExpired}
+			RevocationChecked bool   `json:"revocation_checked"`
+			BundleError       string `json:"bundle_error,omitempty"`
+		}{summarizeCertificate(&credential.Certificate), !skipRevocation && !isExpired, bundleError}
 		return s.printResult(result, result.String()+"revocation\t"+verdict+"\n"+caveat)
 	})
 	command.Flags().BoolVar(&allowExpired, "allow-expired", false, "do not check the validity period, since a receipt holds forever")

@@ -128,6 +128,7 @@ func TestDealingAgainInterruptsNoWorkload(t *testing.T) {
 		return nil
 	})
 	runSeptet(cluster, "cert", "verify", earlier, "--allow-expired").Expect(0, "the receipt holds")
+	runSeptet(cluster, "cert", "verify", earlier, "--allow-expired", "--json").Expect(0, `"bundle_error":`)
 }
 
 func TestTwoLiarsDoNotStopSigning(t *testing.T) {

@@ -12,3 +12,6 @@ receipt would not cover a certificate of the default issuer that trusts RSA root
 **Cost.** A foreign root in the bundle of an expired certificate no longer changes the exit code.
 
 **Test.** `TestDealingAgainInterruptsNoWorkload` in `test/rsa`.
+
+**Follow-up.** An independent tester found that only the text output named the unknown root: with `--json`, a bundle with a foreign CA passed
+without a trace. The JSON output now has `bundle_error`, which the same test requires.
