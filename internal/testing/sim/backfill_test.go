@@ -47,15 +47,6 @@ func TestReplacingAllMembersKeepsTheLog(t *testing.T) {
 	interceptWithoutEntries(cluster, func(_, _ *Replica, message peermsg.Message) bool {
 		return !isType[*peermsg.Tiles](message) || cluster.Now() >= blockedUntil
 	})
-	// Only the entries of those bundles are withheld. A member that could fetch no later one would have to skip them too.
-	withholdEntries := cluster.Network.Intercept
-	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
-		message, _ := decodePayload(payload)
-		if entries, isEntries := message.(*peermsg.Entries); isEntries && entries.Start >= 2*logstore.TileWidth {
-			return [][]byte{payload}
-		}
-		return withholdEntries(from, to, payload)
-	}
 	var members []*Replica
 	for removed := range slices.Chunk(cluster.Replicas[:7], 2) {
 		blockedUntil = cluster.Now() + 6*time.Second

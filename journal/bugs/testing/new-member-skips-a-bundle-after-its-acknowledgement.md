@@ -7,6 +7,6 @@ bundle that had just been completed. It reported that, so the health margin was 
 
 The test's log ends a few entries below 768. With five more registrations at its start it failed, and with 3, 7, 9, 15 or 22 it passed.
 
-The fault was the test's: every member, though correct, refused every fetch of entries, also of those that it had just committed. A new member could then advance only by snapshots.
-Now only the entries of the first two bundles are withheld. So a new member still starts from a snapshot and waits for a slow backfill, and then follows by entries. The assertions are unchanged, and the
-test passes with 0 and with 4 to 10 more registrations.
+An attempt let the test withhold only the entries of the first two bundles, and passed with 0 and with 4 to 10 more registrations. A second reader
+reverted it: a new member that falls behind after its acknowledgement can still activate without a bundle, and that workload would never show it. The test is
+unchanged, and passes unless a bundle ends in that interval.
