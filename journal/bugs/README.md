@@ -76,6 +76,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A partitioned member fetched the branch that a completed recovery had dropped](recovery/replaced-member-fetches-dropped-branch.md)
 - [Queued RecordLoss requests revoked the certificates that a replacement had kept](recovery/replaced-queued-votes-revoke-kept.md)
 - [A change of the admins kept a loss unrecorded](recovery/replaced-signers-keep-loss-unrecorded.md)
+- [A recovery request could carry an extra root that its signers did not see](recovery/request-hides-extra-root.md)
 - [A call across a recovery with a loss never completed](recovery/restore-call-across-recovery.md)
 - [A host refused every CRL after a recovery had dropped a change of the roots](recovery/restore-crl-frozen.md)
 - [A deregistration cancelled the repetition of a lost release](recovery/restore-deregistration-cancels-release.md)
@@ -175,6 +176,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An instance without a usable certificate kept retired roots and an old CRL](agent/operator-retired-rsa-root-stays-trusted.md)
 - [A change of permissions after a renewal removed a key under its readers](agent/permission-change-removes-earlier-key.md)
 - [A pid file from a container made the agent signal its own process 1](agent/pid-file-from-a-container.md)
+- [With a hung user database, the agent was ready without its socket](agent/ready-without-claim-socket.md)
 - [A reload accepts a link to the directory of an unchanged service](agent/reload-accepts-shared-directory.md)
 - [A server keeps a revoked certificate if reload_command returns before the reload ends](agent/reload-command-misses-new-certificate.md)
 - [A reload ignores a link whose new target lacks the rest of the path](agent/reload-ignores-link-to-new-release.md)
@@ -271,6 +273,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [cert-manager kept revoked certificates for hours](authorization/kubernetes-revoked-certificate-kept.md)
 - [A flooding namespace gained certificates at each failover](authorization/kubernetes-share-resets-at-a-failover.md)
 - [The controller presented old CRLs as current](authorization/kubernetes-stale-crl.md)
+- [After an upgrade of the controller, a Certificate with a subject was not renewed](authorization/kubernetes-subject-ends-renewal.md)
 - [A correction of the clocks made revoked certificates valid](authorization/listed-revoked-certificate-returns.md)
 - [`apply --dry-run` accepted a group that `apply` refused](authorization/moves-apply-narrows-scope-before-group.md)
 - [`apply` submitted a group concurrently with the scope of its operator](authorization/operator-apply-races-scope-and-group.md)
@@ -384,6 +387,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`septet run` could not take the only instance of a dead host](endpoints/hosts-run-cannot-take-over.md)
 - [`SetAddress("")` was ignored after `Register`](endpoints/hosts-setaddress-ignored.md)
 - [An agent needed up to 4 s to notice the end of packet loss](endpoints/hosts-slow-return-after-cut.md)
+- [Deleted pods kept resolving while the controller's API server had no etcd](endpoints/kubernetes-api-server-without-etcd.md)
 - [An etcd compaction during a list withdrew all but 500 pods](endpoints/kubernetes-compaction-during-a-list.md)
 - [A pod that was deleted while a leader started stayed in lookups](endpoints/kubernetes-pod-deleted-during-a-failover.md)
 - [An ended pod stayed in lookups for over a minute after an outage of the API server](endpoints/kubernetes-removal-after-an-outage.md)
