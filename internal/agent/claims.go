@@ -28,6 +28,9 @@ const (
 	predecessorTimeout = time.Second
 	// reclaimTimeout is how long after the socket opens the agent keeps the instances of its predecessor for their callers.
 	reclaimTimeout = 6 * time.Second
+	// reservationTimeout is the part of reclaimTimeout in which only a repeated claim gets such an instance.
+	// The rest lets a claim that has waited find the endpoint still registered.
+	reservationTimeout = reclaimTimeout - time.Second
 )
 
 // A claimRule is a config.ClaimRule with numeric IDs.
@@ -64,6 +67,8 @@ type claim struct {
 	extraNames []string
 	// isInherited says that the previous agent has held the instance.
 	isInherited bool
+	// isRepeated is the value of claimapi.RepeatHeader.
+	isRepeated bool
 	// expiries has, for each certificate, until when it counts toward the host's allowance once it is released.
 	expiries map[int64]time.Time
 	// ctx ends with the connection, or when the rules no longer allow the claim.
@@ -84,6 +89,8 @@ type claimSet struct {
 	claims map[schema.InstanceName]*claim
 	// users is by user ID, and has those that a rule has selected.
 	users map[int]*claimant
+	// reservationDeadline is the end of reservationTimeout. It is set before the first call of add.
+	reservationDeadline time.Time
 }
 
 // A claimant is what one user takes from the host's grant.
@@ -148,6 +155,13 @@ func refuseClaim(status int, format string, arguments ...any) error {
 
 // add makes held a claim that lasts until ctx is done, once the user's rate allows it. The caller must then call remove.
 func (s *claimSet) add(ctx context.Context, held *claim) error {
+	if held.isInherited && !held.isRepeated { // The instance's command may still be running.
+		select {
+		case <-time.After(time.Until(s.reservationDeadline)):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 	if predecessor := s.find(held.name); predecessor != nil {
 		select {
 		case <-predecessor.ended:

@@ -51,6 +51,24 @@ func TestInheritedClaimsDoNotWaitForTheRate(t *testing.T) {
 	})
 }
 
+func TestRepeatedClaimPrecedesOthersAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestClaimSet(2)
+		s.reservationDeadline = time.Now().Add(reservationTimeout)
+		holder, standby, successor := newTestClaim(1, 1), newTestClaim(2, 1), newTestClaim(2, 2)
+		holder.isInherited, holder.isRepeated, standby.isInherited, successor.isInherited = true, true, true, true
+		standbyResult := make(chan error, 1)
+		go func() { standbyResult <- s.add(t.Context(), standby) }()
+		time.Sleep(reservationTimeout - time.Millisecond)
+		testutil.RequireNoError(t, s.add(t.Context(), holder))
+		testutil.RequireNoError(t, s.add(t.Context(), successor)) // Nobody has repeated the claim of its instance.
+		err := <-standbyResult
+		if refusal, isRefusal := errors.AsType[*claimapi.StatusError](err); !isRefusal || refusal.Status != http.StatusConflict {
+			t.Errorf("the standby's error is %v, expected status 409", err)
+		}
+	})
+}
+
 func TestPendingReleaseCountsTowardItsUser(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, ctx := newTestClaimSet(1), context.Background()

@@ -53,7 +53,10 @@ func (a *agent) serveClaims(ctx context.Context) error {
 		},
 	}
 	defer server.Close()
-	startReclaimTimeout := sync.OnceFunc(func() { time.AfterFunc(reclaimTimeout, func() { a.client.SetAwaitsClaims(false) }) })
+	startReclaimTimeout := sync.OnceFunc(func() {
+		a.claims.reservationDeadline = time.Now().Add(reservationTimeout)
+		time.AfterFunc(reclaimTimeout, func() { a.client.SetAwaitsClaims(false) })
+	})
 	return a.maintainSocket(ctx, "agent.api_socket", &a.apiSocketProblem, unixsocket.Config{
 		Path: a.host.Agent.APISocket, IsKnown: a.claims.hasRule, MaxConnectionsPerUser: maxAPIConnectionsPerUser,
 		Serve: func(listener net.Listener) error {
@@ -118,6 +121,7 @@ func (s *claimServer) handleClaim(response http.ResponseWriter, request *http.Re
 	controller := http.NewResponseController(response)
 	_ = controller.SetReadDeadline(time.Time{}) // It fails only if the caller has disconnected.
 	held := &claim{caller: getCaller(request), name: service.InstanceName(), extraNames: service.ExtraNames}
+	held.isRepeated = request.Header.Get(claimapi.RepeatHeader) == "true"
 	if err := s.admitClaim(request.Context(), held); err != nil {
 		output.sendError(err)
 		return
@@ -178,6 +182,9 @@ func (s *claimServer) holdInstance(held *claim, service config.Service, omitsCRL
 	name, update := service.InstanceName(), s.instances.newUpdate(claimSource)
 	if s.consulRegistry != nil && consul.IsInstanceID(name.Instance) { // The end of the claim would release the registration.
 		return refuseClaim(http.StatusConflict, "instance ID %s has the form that is reserved for registrations through Consul's API", name.Instance)
+	}
+	if s.lifetime.Err() != nil { // The stop may have ended the claim of a running command.
+		return errors.New("the agent is stopping")
 	}
 	if err := s.checkForeignEndpoint(held.ctx, name); err != nil {
 		return err

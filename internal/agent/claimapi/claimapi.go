@@ -23,6 +23,9 @@ const (
 	WorkloadAPIPath = ClaimsPath + "/{service}/{instance}/workload-api"
 	// WorkloadAPIProtocol is the value of the header Upgrade.
 	WorkloadAPIProtocol = "spiffe-workload-api"
+	// RepeatHeader has the value "true" if the caller has held the instance until its last connection ended.
+	// It is no field of Request, since an agent refuses a field that it does not know.
+	RepeatHeader = "Septet-Repeat"
 	// ReleaseTimeout bounds the wait for the release of an instance whose caller has ended its side of the connection.
 	ReleaseTimeout = 3 * time.Second
 )
@@ -48,6 +51,8 @@ type Request struct {
 	ExtraNames []string          `json:"extra_names,omitempty"`
 	// OmitCRL is that of config.Workload.
 	OmitCRL bool `json:"omit_crl,omitempty"`
+	// IsRepeated is sent as RepeatHeader.
+	IsRepeated bool `json:"-"`
 }
 
 // An Update has either the files that have changed, by name, or the error that ends the claim.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -27,7 +28,8 @@ func (c *Client) Claim(ctx context.Context, request *Request, onFiles func(map[s
 	if err != nil {
 		return err
 	}
-	connection, body, err := c.post(ctx, ClaimsPath, encoded, http.Header{"Content-Type": {"application/json"}, "Connection": {"close"}}, http.StatusOK)
+	header := http.Header{"Content-Type": {"application/json"}, "Connection": {"close"}, RepeatHeader: {strconv.FormatBool(request.IsRepeated)}}
+	connection, body, err := c.post(ctx, ClaimsPath, encoded, header, http.StatusOK)
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,9 @@ func (h *holder) holdClaim(ctx context.Context) {
 	var refusalCount int
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		err := h.client.Claim(ctx, &h.Request, func(changed map[string]string) {
+		request := h.Request
+		request.IsRepeated = hasFiles && refusalCount == 0
+		err := h.client.Claim(ctx, &request, func(changed map[string]string) {
 			h.storeFiles(changed)
 			if warning != "" {
 				fmt.Fprintln(h.Warnings, "septet: the agent renews the certificate again")

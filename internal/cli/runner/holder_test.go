@@ -93,6 +93,27 @@ func TestClaimIsRepeatedIfTheAgentStopsBeforeTheFirstCertificate(t *testing.T) {
 	}
 }
 
+func TestClaimIsMarkedAsRepeatedFromItsFirstFilesUntilARefusal(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	expectedValues := []string{"false", "true", "false"}
+	settings := startMockAgent(t, func(number int64, response http.ResponseWriter, request *http.Request) {
+		if actual := request.Header.Get(claimapi.RepeatHeader); actual != expectedValues[number-1] {
+			t.Errorf("request %d has the header value %q, expected %q", number, actual, expectedValues[number-1])
+		}
+		switch number {
+		case 1:
+			sendList(response, "first")
+		case 2:
+			response.WriteHeader(http.StatusConflict)
+		default:
+			cancel()
+		}
+	})
+	settings.Warnings = io.Discard
+	newHolder(settings, nil).holdClaim(ctx)
+}
+
 func TestEndedClaimWaitsForTheEndOfTheResponse(t *testing.T) {
 	settings := startMockAgent(t, func(_ int64, response http.ResponseWriter, request *http.Request) {
 		sendList(response, "first")
