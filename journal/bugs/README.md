@@ -191,6 +191,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A slow reload command makes the agent unready](agent/reload-slow-command-makes-agent-unready.md)
 - [`crl --allow-stale` timed out on a slow link](agent/reload-stale-crl-saturates-link.md)
 - [A reload drops a certificate while the volume of a link is unmounted](agent/reload-unmounted-link-drops-certificate.md)
+- [A restart of the agent gave a running command's instance to another claim](agent/restart-gives-claim-away.md)
 - [A Go client released an endpoint that its program had committed with `Submit`](agent/resubmitted-call-is-released.md)
 - [A reload command that rewrote `cert.pem` left one backup for each renewal](agent/rewritten-certificate-backups.md)
 - [Generating many RSA keys stopped the agent's DNS, and discarded the keys](agent/rsa-keys-starve-agent.md)
