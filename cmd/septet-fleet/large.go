@@ -35,6 +35,7 @@ and these are those of 1,000,000:
   overload      five times the rate of the first issuance for 20 s, from callers that give up after 5 s
 
 The prefix faulty- adds --fault and --relay-fault to one of the first four, after 3 s or at the start of a burst.
+Replica names in --faulty and --fault count from the leader at the start of that phase: r1 is that leader, and r2 its successor.
 A suffix multiplies the rates of a phase, as in churn@4.
 With --layout, run the same command on every machine, each with its own --machine. A line of the layout has a
 machine's name or address and then its roles: coordinator, r1 to r7, relay1 and so on, shard0 and so on.

@@ -27,6 +27,7 @@ const (
 
 // liarOptions are the flags of the liar command.
 type liarOptions struct {
+	accomplicePath                                            string
 	settingsPath, behaviourPath, clockOffsetPath, hostKeyPath string
 	plan                                                      liar.Plan
 	logLevel                                                  slog.Level
@@ -55,6 +56,7 @@ func newLiarCommand() *cobra.Command {
 	flags.StringVar(&options.settingsPath, "config", "", "the replica's replica.toml `file`")
 	addBehaviourFlags(command, &options.plan.Behaviours, &options.behaviourPath)
 	flags.StringSliceVar(&options.plan.Accomplices, "accomplice", nil, "member `name` of another liar to collude with")
+	flags.StringVar(&options.accomplicePath, "accomplice-file", "", "`file` of comma-separated names, read every 100 ms; while it exists it replaces --accomplice")
 	flags.DurationVar(&options.plan.ClockOffset, "clock-offset", 0, "`duration` to add to the wall clock, which may be negative")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.clockOffsetPath, "clock-offset-file", "", "`file` of one duration, read every 100 ms; while it exists it replaces --clock-offset")
@@ -100,7 +102,10 @@ func (o *liarOptions) openNode(nodeConfig node.Config) (*node.Node, replica.Inbo
 func (o *liarOptions) readPlan() (liar.Plan, error) {
 	plan := o.plan
 	var err error
-	if plan.Behaviours, err = readBehaviours(o.behaviourPath, plan.Behaviours); err != nil {
+	if plan.Behaviours, err = readNames(o.behaviourPath, plan.Behaviours); err != nil {
+		return plan, err
+	}
+	if plan.Accomplices, err = readNames(o.accomplicePath, plan.Accomplices); err != nil {
 		return plan, err
 	}
 	if o.hostKeyPath != "" {
@@ -117,8 +122,8 @@ func (o *liarOptions) readPlan() (liar.Plan, error) {
 	return plan, err
 }
 
-// readBehaviours returns the names in the file at path, or defaults if there is no such file.
-func readBehaviours(path string, defaults []string) ([]string, error) {
+// readNames returns the names in the file at path, or defaults if there is no such file.
+func readNames(path string, defaults []string) ([]string, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return defaults, nil

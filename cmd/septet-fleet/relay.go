@@ -65,7 +65,7 @@ func (o *lyingRelayOptions) newFaults(h *host.Host) relay.Faults {
 	liar := relayliar.New(h, o.Client.DialContext)
 	var lastBehaviours []string
 	applyBehaviours := func() {
-		if behaviours, err := readBehaviours(o.behaviourPath, o.behaviours); err == nil && !slices.Equal(behaviours, lastBehaviours) {
+		if behaviours, err := readNames(o.behaviourPath, o.behaviours); err == nil && !slices.Equal(behaviours, lastBehaviours) {
 			lastBehaviours = behaviours
 			o.Logger.Warn("behaviours requested", "behaviours", behaviours, "error", liar.SetBehaviours(behaviours))
 		}

@@ -40,9 +40,11 @@ type message struct {
 
 	LiveHeap int64
 	Start    time.Time
-	Result   *shardResult
-	Usage    *machineUsage
-	Progress *shardProgress
+	// Leadership comes from machines before and after a phase, and goes to them with Start.
+	Leadership leadership
+	Result     *shardResult
+	Usage      *machineUsage
+	Progress   *shardProgress
 	// RejoinTime is that of a restarted replica, and Exits counts the processes that have exited without a fault.
 	RejoinTime time.Duration
 	Exits      errorTally

@@ -104,11 +104,11 @@ func (m *machine) runPhases(ctx context.Context, phases []phase) error {
 		if err := m.preparePhase(ctx, phases, i); err != nil {
 			return err
 		}
-		schedule, err := m.coordinator.exchange(ctx, new(message))
+		schedule, err := m.coordinator.exchange(ctx, &message{Leadership: m.fetchLeadership(ctx)})
 		if err != nil {
 			return err
 		}
-		result, err := m.runPhase(ctx, &phases[i], schedule.Start)
+		result, err := m.runPhase(ctx, &phases[i], schedule.Start, schedule.Leadership.Leader)
 		if err != nil {
 			return err
 		}
@@ -145,7 +145,7 @@ func (m *machine) preparePhase(ctx context.Context, phases []phase, index int) e
 }
 
 // runPhase lasts until the coordinator has the results of all shards.
-func (m *machine) runPhase(ctx context.Context, current *phase, start time.Time) (*message, error) {
+func (m *machine) runPhase(ctx context.Context, current *phase, start time.Time, leader string) (*message, error) {
 	fleet.SleepUntil(ctx, start)
 	if current.Kind == startPhase || current.Kind == restartPhase {
 		if err := m.startAll(m.roles); err != nil {
@@ -162,7 +162,7 @@ func (m *machine) runPhase(ctx context.Context, current *phase, start time.Time)
 		case current.Kind == rejoinPhase || current.Kind == emptyRejoinPhase:
 			result.RejoinTime, err = m.restartReplica(ctx, current.Kind == emptyRejoinPhase)
 		case current.HasFaults:
-			err = m.InjectProcessFaults(
+			err = m.RotateFaults(leader).InjectProcessFaults(
 				func(number int) *devcluster.Process { return m.getProcess(role{kind: replicaRole, number: number}) },
 				func(number int) *devcluster.Process { return m.getProcess(role{kind: relayRole, number: number}) })
 		}
@@ -179,6 +179,7 @@ func (m *machine) runPhase(ctx context.Context, current *phase, start time.Time)
 	if err := errors.Join(err, background.Wait(), m.saveMetrics(ctx, current)); err != nil {
 		return nil, err
 	}
+	result.Leadership = m.fetchLeadership(ctx)
 	if killsProcesses := slices.Contains(slices.Concat(m.Faults, m.RelayFaults), sites.FaultKill); !current.HasFaults || !killsProcesses {
 		if err := m.findExits(m.roles); err != nil {
 			result.Exits.add(err)

@@ -146,15 +146,15 @@ func definePhases(instanceCount int) map[string]phase {
 	revocation, regionLoss, rejoin, emptyRejoin, powerLoss := churn, churn, churn, churn, churn
 	powerLoss.Kind, powerLoss.Duration = powerLossPhase, 5*time.Minute
 	rejoin.Kind, emptyRejoin.Kind = rejoinPhase, emptyRejoinPhase
-	churn.Targets = [2]target{{"H1", 250 * time.Millisecond}, {"H1", 400 * time.Millisecond}}
+	churn.Targets = [2]target{{"H1", 250 * time.Millisecond}, {"H1", 350 * time.Millisecond}}
 	revocation.Duration, revocation.RevocationRate = 2*time.Minute, 1250*scale
 	regionLoss.Kind, regionLoss.Duration, regionLoss.ReplacementRate = regionLossPhase, 40*time.Second, 2000*scale
 	regionLoss.Targets[0] = target{"H6 p99", time.Second}
 	return map[string]phase{
 		"churn": churn, "revocation": revocation, "region-loss": regionLoss, "replica-restart": rejoin, "disk-loss": emptyRejoin, "power-loss": powerLoss,
 		"steady":       {Duration: 20 * time.Second, RenewalRate: 270, Targets: [2]target{{"H2", 85 * time.Millisecond}, {"H2", 150 * time.Millisecond}}},
-		"burst":        {Kind: burstPhase, Targets: [2]target{1: {"H8", 45 * time.Second}}},
-		"cold-restart": {Kind: restartPhase, Targets: [2]target{{"H9", time.Minute}}},
+		"burst":        {Kind: burstPhase, Targets: [2]target{1: {"H8", 30 * time.Second}}},
+		"cold-restart": {Kind: restartPhase, Targets: [2]target{{"H9", 35 * time.Second}}},
 		"overload":     {Kind: overloadPhase, Duration: 20 * time.Second},
 	}
 }
@@ -239,6 +239,7 @@ func (o *Options) complete(ctx context.Context) (err error) {
 		o.RelayCount, o.ShardCount = o.layout.countRoles(relayRole), o.layout.countRoles(shardRole)
 	}
 	siteCount := len(sites.Datacenters)
+	o.RotatesFaults = true
 	divide := func(count, groupSize int) int { return (count + groupSize - 1) / groupSize }
 	o.ResolverCount = min(o.ResolverCount, o.HostCount)
 	o.CRLHostCount = min(o.CRLHostCount, o.ResolverCount)

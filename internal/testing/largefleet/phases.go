@@ -2,6 +2,7 @@ package largefleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,6 +28,10 @@ func (c *coordinator) runPhase(ctx context.Context, next phase) (*report, error)
 	}
 	for _, received := range prepared {
 		result.LiveHeap -= received.LiveHeap
+		result.leadershipAtStart.merge(received.Leadership)
+	}
+	if next.HasFaults && result.leadershipAtStart.Leader == "" {
+		return nil, errors.New("no replica has reported its leader, which the faults apply to")
 	}
 	var entriesAtStart int64
 	if next.Kind == overloadPhase {
@@ -35,7 +40,7 @@ func (c *coordinator) runPhase(ctx context.Context, next phase) (*report, error)
 		}
 	}
 	start := time.Now().Add(startDelay)
-	if sendAll(participants, &message{Start: start}); next.Kind == powerLossPhase {
+	if sendAll(participants, &message{Start: start, Leadership: result.leadershipAtStart}); next.Kind == powerLossPhase {
 		return nil, c.awaitPowerLoss(ctx, next, start)
 	}
 	if err := c.collectResults(ctx, result, start); err != nil {
@@ -94,6 +99,7 @@ func (c *coordinator) collectResults(ctx context.Context, result *report, start 
 	for _, received := range results {
 		result.usage, result.rejoinTime = append(result.usage, received.Usage), max(result.rejoinTime, received.RejoinTime)
 		result.failures.merge(received.Exits)
+		result.leadershipAtEnd.merge(received.Leadership)
 	}
 	return nil
 }

@@ -155,16 +155,21 @@ func (m *machine) awaitReady(ctx context.Context, server role) error {
 		if server.kind == relayRole {
 			return devcluster.CheckRelayListed(ctx, server.getName(), url)
 		}
-		var status protocol.Status
-		text, err := devcluster.FetchURL(ctx, url+"/status.json")
-		if err == nil {
-			err = json.Unmarshal(text, &status)
-		}
+		status, err := m.fetchStatus(ctx, server)
 		if err == nil && (!status.IsReady() || status.Size < minSize) {
 			err = fmt.Errorf("%s has %d of %d entries: %s", server.getName(), status.Size, minSize, status.DescribeProblem())
 		}
 		return err
 	})
+}
+
+func (m *machine) fetchStatus(ctx context.Context, replica role) (status protocol.Status, _ error) {
+	text, err := devcluster.FetchURL(ctx, m.layout.getStatusURL(replica)+"/status.json")
+	if err != nil {
+		return status, err
+	}
+	err = json.Unmarshal(text, &status)
+	return status, err
 }
 
 // findExits describes each of roles that was started and has exited.

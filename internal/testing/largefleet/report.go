@@ -46,7 +46,8 @@ type report struct {
 	// commitCount counts the entries of an overload.
 	commitCount int64
 	// rejoinTime is that of a restarted replica, and at most callTimeout.
-	rejoinTime time.Duration
+	rejoinTime                         time.Duration
+	leadershipAtStart, leadershipAtEnd leadership
 	// failures counts the processes that have exited without a fault, and the other checks that have failed.
 	failures errorTally
 
@@ -108,6 +109,7 @@ func (r *report) writeText(w io.Writer) {
 		fmt.Fprintf(w, "%s: %.1f s\n", r.phase.Name, max(r.requests.Seconds, r.caches.Seconds))
 	} else {
 		r.describeRequests()
+		r.describeLeadership()
 		r.describeLookups()
 		r.describeUsage()
 		if lag := r.Lag.ComputeQuantile(0.99); lag > maxLag && (r.phase.Kind != overloadPhase || lag > maxOverloadLag) {

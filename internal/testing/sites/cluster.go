@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -30,7 +31,8 @@ const (
 const ReplicaCommand = "site-replica"
 
 const (
-	behaviourFile, relayBehaviourFile = "behaviour", "relay-behaviour"
+	// A replica's name follows behaviourPrefix and accomplicePrefix.
+	behaviourPrefix, accomplicePrefix, relayBehaviourFile = "behaviour-", "accomplices-", "relay-behaviour"
 	// startTimeout bounds the cluster's first boot.
 	startTimeout = 2 * time.Minute
 )
@@ -55,6 +57,8 @@ type ClusterOptions struct {
 	HasRSARoot         bool
 	// Faults is one of the Fault constants or behaviours of package liar. It applies to the members named in FaultyReplicas.
 	Faults, FaultyReplicas []string
+	// RotatesFaults starts every replica as a liar if Faults has behaviours, since RotateFaults can select any.
+	RotatesFaults bool
 	// RelayFaults is FaultKill, FaultPause or behaviours of package relayliar. It applies to the last FaultyRelayCount relays.
 	RelayFaults      []string
 	FaultyRelayCount int
@@ -203,9 +207,9 @@ func (o *ClusterOptions) GetReplicaCommand(name string, clockOffset time.Duratio
 	configPath := filepath.Join(o.Directory, name, "replica.toml")
 	liarCommand := []string{o.Executable, "liar", "--config", configPath, "--clock-offset", clockOffset.String()}
 	switch {
-	case o.hasLiars() && slices.Contains(o.FaultyReplicas, name):
-		accomplices := slices.DeleteFunc(slices.Clone(o.FaultyReplicas), func(other string) bool { return other == name })
-		return append(liarCommand, "--behaviour-file", filepath.Join(o.Directory, behaviourFile), "--accomplice", strings.Join(accomplices, ","))
+	case o.hasLiars() && (o.RotatesFaults || slices.Contains(o.FaultyReplicas, name)):
+		return append(liarCommand,
+			"--behaviour-file", filepath.Join(o.Directory, behaviourPrefix+name), "--accomplice-file", filepath.Join(o.Directory, accomplicePrefix+name))
 	case clockOffset != 0:
 		return liarCommand
 	default:
@@ -224,10 +228,7 @@ func (o *ClusterOptions) GetRelayCommand(number int, flags ...string) []string {
 
 // InjectProcessFaults starts every fault but FaultCutLink. The functions take a number from 1, and return nil for a process of another machine.
 func (o *ClusterOptions) InjectProcessFaults(getReplica, getRelay func(number int) *devcluster.Process) error {
-	var replicas, relays []*devcluster.Process
-	for _, name := range o.FaultyReplicas {
-		replicas = append(replicas, getReplica(devcluster.ReplicaNumber(name)))
-	}
+	var relays []*devcluster.Process
 	for _, number := range o.listFaultyRelays() {
 		relays = append(relays, getRelay(number))
 	}
@@ -235,12 +236,41 @@ func (o *ClusterOptions) InjectProcessFaults(getReplica, getRelay func(number in
 	if o.cutsLink() {
 		return err
 	}
-	return errors.Join(err, injectFault(o.Faults, replicas, filepath.Join(o.Directory, behaviourFile)))
+	for _, name := range o.FaultyReplicas {
+		if o.hasLiars() {
+			accomplices := slices.DeleteFunc(slices.Clone(o.FaultyReplicas), func(other string) bool { return other == name })
+			err = errors.Join(err, writeList(filepath.Join(o.Directory, accomplicePrefix+name), accomplices))
+		}
+		replica := getReplica(devcluster.ReplicaNumber(name))
+		err = errors.Join(err, injectFault(o.Faults, []*devcluster.Process{replica}, filepath.Join(o.Directory, behaviourPrefix+name)))
+	}
+	return err
+}
+
+var replicaNamePattern = regexp.MustCompile(`\br[0-9]\b`)
+
+// RotateFaults returns a copy in which the names in FaultyReplicas and in the rules of Faults count from leader: it replaces r1, and its successor r2.
+func (o *ClusterOptions) RotateFaults(leader string) *ClusterOptions {
+	rotateNames := func(texts []string) (rotated []string) {
+		for _, text := range texts {
+			rotated = append(rotated, replicaNamePattern.ReplaceAllStringFunc(text, func(name string) string {
+				return devcluster.ReplicaName((devcluster.ReplicaNumber(name)+devcluster.ReplicaNumber(leader)-2)%devcluster.ReplicaCount + 1)
+			}))
+		}
+		return rotated
+	}
+	rotated := *o
+	rotated.Faults, rotated.FaultyReplicas = rotateNames(o.Faults), rotateNames(o.FaultyReplicas)
+	return &rotated
+}
+
+func writeList(path string, items []string) error {
+	return disk.WritePath(path, []byte(strings.Join(items, ",")), 0o644)
 }
 
 func injectFault(faults []string, processes []*devcluster.Process, behaviourPath string) error {
 	if !stopsProcesses(faults) {
-		return disk.WritePath(behaviourPath, []byte(strings.Join(faults, ",")), 0o644)
+		return writeList(behaviourPath, faults)
 	}
 	for _, process := range processes {
 		switch {
@@ -256,5 +286,9 @@ func injectFault(faults []string, processes []*devcluster.Process, behaviourPath
 
 // StopLies makes the lying replicas and relays honest.
 func (o *ClusterOptions) StopLies() error {
-	return errors.Join(os.RemoveAll(filepath.Join(o.Directory, behaviourFile)), os.RemoveAll(filepath.Join(o.Directory, relayBehaviourFile)))
+	err := os.RemoveAll(filepath.Join(o.Directory, relayBehaviourFile))
+	for number := 1; number <= devcluster.ReplicaCount; number++ {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(o.Directory, behaviourPrefix+devcluster.ReplicaName(number))))
+	}
+	return err
 }
