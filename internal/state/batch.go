@@ -111,17 +111,18 @@ func (c *SignatureCache) checkCryptography(genesis schema.Hash, requests []Verif
 		dependencies = append(dependencies, dependency{requestIndex, len(items)})
 		items = append(items, edsig.Item{PublicKey: key, Message: message, Signature: signature})
 	}
-	sharedItems := map[sharedSignature]int{}
+	sharedItems := map[signatureDigest]int{}
 	var paths schema.PathCache
 	const noRun, cachedRun = -1, -2
 	findSharedItem := func(shared sharedSignature) int {
-		if itemIndex, found := sharedItems[shared]; found {
+		digest := shared.computeDigest()
+		if itemIndex, found := sharedItems[digest]; found {
 			return itemIndex
 		}
-		if c.hasSignature(shared) {
+		if c.hasSignature(digest) {
 			return cachedRun
 		}
-		sharedItems[shared] = len(items)
+		sharedItems[digest] = len(items)
 		items = append(items, edsig.Item{PublicKey: shared.author, Message: schema.RequestTreeMessage(genesis, shared.saltedRoot), Signature: shared.signature})
 		return len(items) - 1
 	}
@@ -165,9 +166,9 @@ func (c *SignatureCache) checkCryptography(genesis schema.Hash, requests []Verif
 				"signature by key %s is invalid for genesis %s", schema.PublicKey(items[d.itemIndex].PublicKey), genesis)
 		}
 	}
-	for shared, itemIndex := range sharedItems {
+	for digest, itemIndex := range sharedItems {
 		if !isInvalid[itemIndex] {
-			c.addSignature(shared)
+			c.addSignature(digest)
 		}
 	}
 }

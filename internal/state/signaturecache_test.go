@@ -62,9 +62,23 @@ func TestSignatureCacheIsBounded(t *testing.T) {
 	t.Parallel()
 	cache := new(SignatureCache)
 	for i := range 2*signatureGenerationSize + 1 {
-		cache.addSignature(sharedSignature{saltedRoot: schema.Hash{byte(i), byte(i >> 8)}})
+		cache.addSignature(signatureDigest{byte(i), byte(i >> 8), byte(i >> 16)})
 	}
 	requireEqual(t, "cached signature count", len(cache.current)+len(cache.previous), signatureGenerationSize+1)
+}
+
+func TestSignatureCacheHoldsOneSignatureOfEachHost(t *testing.T) {
+	t.Parallel()
+	const hostCount = 250_000
+	computeDigest := func(host int) signatureDigest {
+		return (&sharedSignature{author: schema.PublicKey{byte(host), byte(host >> 8), byte(host >> 16)}}).computeDigest()
+	}
+	cache := new(SignatureCache)
+	for host := range 2 * hostCount {
+		requireEqual(t, "presence of a new signature", cache.hasSignature(computeDigest(host)), false)
+		cache.addSignature(computeDigest(host))
+		requireEqual(t, "presence of the signature of the last turn", cache.hasSignature(computeDigest(max(host-hostCount, 0))), true)
+	}
 }
 
 func TestOnlyIssueMayShareASignature(t *testing.T) {

@@ -110,14 +110,14 @@ func (f *Frontend) examineArrivals(chunk []*submission, done func()) {
 
 // checkSubmissions verifies submissions and runs them against the state, off the loop, and passes on those that are valid.
 func (f *Frontend) checkSubmissions(chunk []*submission, done func()) {
-	genesis, view, sweepStart := f.GetChain().GenesisHash(), f.Executor.GetView(), f.joinSweep(f.Scheduler.Now())
+	view, sweepStart := f.Executor.GetView(), f.joinSweep(f.Scheduler.Now())
 	var refusals []*schema.Refusal
 	f.Scheduler.Go(sched.Urgent, func() {
 		encoded := make([][]byte, len(chunk))
 		for j, s := range chunk {
 			encoded[j] = s.Encoded
 		}
-		for j, verified := range f.signatures.VerifyRequests(genesis, encoded) {
+		for j, verified := range f.Executor.VerifyRequests(encoded) {
 			chunk[j].Verified = verified
 		}
 		refusals = checkAgainstView(view, chunk, sweepStart)

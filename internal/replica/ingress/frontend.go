@@ -40,6 +40,7 @@ type Config struct {
 		GetSlot() uint64
 		GetView() *state.View
 		IsLogged(r *ordering.Request) bool
+		VerifyRequests(encoded [][]byte) []state.VerifiedRequest
 		PredictFirstIndex(slot uint64) (index int64, predictable bool)
 	}
 	Committer interface {
@@ -79,10 +80,9 @@ type Frontend struct {
 	// rsaBacklog counts the RSA requests in the window, which windowRequests omits.
 	rsaBacklog backlog
 
-	arrivals   admission.SharedQueue[*submission]
-	admitting  sched.DeferredCall
-	jobCount   int
-	signatures state.SignatureCache
+	arrivals  admission.SharedQueue[*submission]
+	admitting sched.DeferredCall
+	jobCount  int
 	// nextAdmission is admissionInterval after the last job that emptied arrivals.
 	nextAdmission       time.Duration
 	isAdmissionTimerSet bool

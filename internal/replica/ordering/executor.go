@@ -81,6 +81,12 @@ func (e *Executor) Init(config ExecutorConfig, stored *ledger.Stored) {
 	e.verifier = newVerifier(e.Scheduler, e.GetChain().GenesisHash())
 }
 
+// VerifyRequests runs the stateless checks, and skips the shared signatures that this replica has checked before,
+// for a client or in a proposal. It is safe for concurrent use.
+func (e *Executor) VerifyRequests(encoded [][]byte) []state.VerifiedRequest {
+	return e.verifier.signatures.VerifyRequests(e.verifier.genesis, encoded)
+}
+
 // GetSize returns the size of the durable log.
 func (e *Executor) GetSize() int64 { return e.tree.Size }
 
