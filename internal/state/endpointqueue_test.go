@@ -78,6 +78,30 @@ func TestLargeProcessIsWithdrawnWithinTheBudgetAndDelaysNoOther(t *testing.T) {
 	h.checkInvariants()
 }
 
+func TestAdoptionQueuesEndpointsOnlyIfItCanChangeOne(t *testing.T) {
+	t.Parallel()
+	isQueued := func(p *testProcess) bool {
+		p.reopen()
+		p.checkInvariants()
+		page, _ := p.readRegistrations(p.host, p.name)
+		return page.QueuePosition == int64(p.id)
+	}
+	h := newServingHarness(t)
+	agent := h.startProcess("h1", "agent")
+	h.accept(agent.signRegister("a", "10.0.0.1:1"))
+	requireEqual(t, "queueing of the only live incarnation", isQueued(agent), false)
+	agent.kill()
+	requireEqual(t, "queueing of a marked incarnation", isQueued(agent), true)
+	other := h.startProcess("h1", "other")
+	h.accept(other.signRegister("a", "10.0.0.2:1"))
+	h.requireAddresses("web-shop", "10.0.0.2:1")
+	agent.rank = 0
+	requireEqual(t, "queueing beside another live incarnation", isQueued(agent), true)
+	h.requireAddresses("web-shop", "10.0.0.1:1")
+
+	requireEqual(t, "queueing in state version 4", isQueued(newServingHarness(t, useVersion4).startProcess("h1", "agent")), true)
+}
+
 // A visit reads every registration of its instance, so each of these processes could take a whole batch.
 func TestProcessesThatShareInstancesDelayNoOtherHost(t *testing.T) {
 	t.Parallel()

@@ -176,6 +176,10 @@ func (t *transaction) planOpenIncarnation(request *VerifiedRequest, o *schema.Op
 			record.Index, record.Host, record.HostKey, record.Datacenter = t.allocateIndex(author.Datacenter), author.Name, author.Key, author.Datacenter
 		} else {
 			t.unlinkIncarnation(record)
+		}
+		// A live incarnation keeps its status, and its new rank matters only against another live one of the host.
+		keepsEndpoints := t.rules.SkipsSoleAdoptionUpdates && record.Status == registry.Live && author.LiveCount == 1
+		if !isFirst && !keepsEndpoints {
 			t.queueEndpoints(record)
 		}
 		record.ID = schema.IncarnationID(t.getNextIndex())

@@ -152,6 +152,8 @@ type Rules struct {
 	ReleaseKeepsCommandEndpoint bool `since:"5"`
 	// An Issue may set IsExclusive.
 	HasExclusiveIssues bool `since:"5"`
+	// The adoption of a host's only live incarnation queues no update of its endpoints.
+	SkipsSoleAdoptionUpdates bool `since:"5"`
 
 	// State version 5: services and their hosts.
 

@@ -110,11 +110,21 @@ func (m *incarnationModel) deleteIncarnation(deleted *incarnation) {
 	delete(deleted.host.incarnations, deleted.process)
 }
 
-func (m *incarnationModel) openIncarnation(r *request, author *host) {
+// isOnlyLive reports whether i is live, and no other incarnation of its host is.
+func (i *incarnation) isOnlyLive() bool {
+	for _, other := range i.host.incarnations {
+		if other.isDown == (other == i) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *incarnationModel) openIncarnation(r *request, author *host, stateVersion uint64) {
 	opened := author.incarnations[r.subject]
 	if opened == nil {
 		opened = m.addIncarnation(author, r.subject)
-	} else {
+	} else if stateVersion < 5 || !opened.isOnlyLive() {
 		m.queue[opened] = queuedUpdate{position: r.index}
 	}
 	delete(m.incarnationsByID, opened.id)

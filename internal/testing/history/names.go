@@ -202,7 +202,7 @@ func (m *nameModel) applyHostRequest(r *request, author *host, age int64) {
 		l.holder, l.endAge, l.retentionEndAge, author.instances[r.name] = author, max(l.endAge, age+m.lifetime), age+instanceRetention, true
 	case tagOpenIncarnation:
 		isFirst := author.incarnations[r.subject] == nil
-		if m.openIncarnation(r, author); isFirst && r.subject == "agent" {
+		if m.openIncarnation(r, author, m.slotStateVersion); isFirst && r.subject == "agent" {
 			m.adoptHostEndpoints(author, m.incarnationsByID[r.index])
 		}
 	case tagRotateHostKey:
