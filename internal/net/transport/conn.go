@@ -15,7 +15,8 @@ import (
 type Handlers struct {
 	// OnFrame receives a newly allocated payload. Conn.RetainFrame applies backpressure to the client.
 	OnFrame func(payload []byte)
-	// OnClose runs once, after the last OnFrame. The error is io.EOF if the client closed the
+	// OnClose runs once, after the last OnFrame and the release of all retained frames, so that it overtakes no call.
+	// Only an eviction and Server.Close do not wait for that release. The error is io.EOF if the client closed the
 	// connection between frames, and net.ErrClosed if the replica did.
 	OnClose func(err error)
 }
@@ -45,6 +46,7 @@ type Conn struct {
 	err                  error // why the connection is closed, or nil
 	// isReaderBusy is set before startReader, while a read is queued or running, and from OnClose on.
 	isReaderBusy, isReadable, isReaderClosed bool
+	isEvicted                                bool
 	retainedByteCount                        int
 	writer                                   writerState
 }
@@ -84,7 +86,13 @@ func (c *Conn) abort(err error) {
 	c.abortLocked(err)
 }
 
-func (c *Conn) evict() { c.abort(net.ErrClosed) }
+// evict aborts the connection without waiting for its retained frames, which no slot would bound any more.
+func (c *Conn) evict() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isEvicted = true
+	c.abortLocked(net.ErrClosed)
+}
 
 func (c *Conn) abortLocked(err error) {
 	if c.cancelHandshake != nil {

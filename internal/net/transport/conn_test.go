@@ -68,6 +68,37 @@ func TestRetainedFramesPauseOnlyTheirConnection(t *testing.T) {
 	}
 }
 
+func TestCloseOvertakesNoRetainedFrame(t *testing.T) {
+	t.Parallel()
+	for name, finish := range map[string]func(*Conn){"release": func(conn *Conn) { conn.ReleaseFrame(1) }, "eviction": (*Conn).evict} {
+		t.Run(name, func(t *testing.T) {
+			n, retained := newNode(t, 1, newAuthority(t)), make(chan *Conn, 1)
+			var isClosed atomic.Bool
+			n.config.AcceptClient = func(conn *Conn) Handlers {
+				return Handlers{OnClose: func(error) { isClosed.Store(true) }, OnFrame: func([]byte) {
+					conn.RetainFrame(1)
+					retained <- conn
+				}}
+			}
+			startNodes(n)
+			client := n.dialAsClient(nil)
+			testutil.RequireNoError(t, client.Send([]byte{1}))
+			conn := <-retained
+			client.Close()
+			waitUntil(t, "the server has read the end of the stream", func() bool {
+				conn.mutex.Lock()
+				defer conn.mutex.Unlock()
+				return conn.err != nil && (!conn.isReaderBusy || conn.isReaderClosed)
+			})
+			if isClosed.Load() {
+				t.Fatal("OnClose has run before the release of the frame")
+			}
+			finish(conn)
+			waitUntil(t, "OnClose has run", isClosed.Load)
+		})
+	}
+}
+
 func TestRefreshOvertakesTheReceiptsOfOtherConnections(t *testing.T) {
 	t.Parallel()
 	n, service := newEchoNode(t)

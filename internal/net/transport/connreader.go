@@ -57,8 +57,12 @@ func (c *Conn) startReader(handlers Handlers) {
 	c.scheduleReadLocked()
 }
 
+func (c *Conn) mayCloseReaderLocked() bool {
+	return c.err != nil && (c.retainedByteCount == 0 || c.isEvicted)
+}
+
 func (c *Conn) scheduleReadLocked() {
-	if !c.isReaderBusy && (c.err != nil || c.isReadable && c.retainedByteCount < maxRetainedByteCount) {
+	if !c.isReaderBusy && (c.mayCloseReaderLocked() || c.err == nil && c.isReadable && c.retainedByteCount < maxRetainedByteCount) {
 		c.isReaderBusy, c.isReadable = true, false
 		// A call's priority is unknown until it has been read.
 		c.server.admission.clientCPU.pushJob(fairshare.PriorityRefresh, c.account, c.readFrames)
@@ -85,19 +89,19 @@ func (c *Conn) readFrames() int64 {
 	return int64(time.Since(start))
 }
 
-// finishReadTurn takes the error of the turn's last read, and returns why the connection is closed, or nil.
+// finishReadTurn takes the error of the turn's last read, and returns why the connection is closed if OnClose is due, or nil.
 func (c *Conn) finishReadTurn(err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case c.err != nil:
-	case err == nil || errors.Is(err, syscall.EAGAIN):
-		c.isReaderBusy, c.isReadable = false, c.isReadable || err == nil
-		c.scheduleReadLocked()
-	default:
+	if c.err == nil && err != nil && !errors.Is(err, syscall.EAGAIN) {
 		c.abortLocked(err)
 	}
-	return c.err
+	if c.mayCloseReaderLocked() {
+		return c.err
+	}
+	c.isReaderBusy, c.isReadable = false, c.isReadable || err == nil
+	c.scheduleReadLocked()
+	return nil
 }
 
 func (c *Conn) closeReader(err error) {

@@ -232,7 +232,7 @@ func (s *Server) Close() error {
 	s.mutex.Lock()
 	s.cancel()
 	for conn := range s.clients {
-		conn.abort(net.ErrClosed)
+		conn.evict()
 	}
 	s.mutex.Unlock()
 	err := s.listener.Close()
