@@ -22,7 +22,9 @@ type PublisherConfig struct {
 	env.Env
 	Peers interface {
 		Broadcast(message peermsg.Message)
+		GetSelf() schema.MemberID
 		List() []*peers.Peer
+		Send(to schema.MemberID, message peermsg.Message)
 		ReportFault(id schema.MemberID, err error)
 	}
 	Committer *Committer
@@ -45,6 +47,7 @@ type Publisher struct {
 	size atomic.Int64
 	// received holds each peer's latest origin-signed head, unverified.
 	received map[schema.MemberID]*schema.Head
+	headStorage
 }
 
 // Init restores the stored checkpoint, if the log covers it.
@@ -54,13 +57,22 @@ func (p *Publisher) Init(config PublisherConfig, stored *ledger.Stored) {
 		p.head = stored.Published
 		p.size.Store(size)
 	}
+	p.headStorage = headStorage{
+		saved:    ledger.Heads{Committed: stored.Head, Published: p.head},
+		requests: map[schema.MemberID][]*schema.Head{}, storedSizes: map[schema.MemberID]int64{},
+	}
 }
 
 // GetHead returns the largest head with an origin signature, or nil.
 func (p *Publisher) GetHead() *schema.Head { return p.head }
 
 // ObserveCommit raises the size up to which the log may be served.
-func (p *Publisher) ObserveCommit(head *schema.Head) { p.size.Store(max(head.Size, p.size.Load())) }
+func (p *Publisher) ObserveCommit(head *schema.Head) {
+	p.size.Store(max(head.Size, p.size.Load()))
+	if len(p.requests) > 0 {
+		p.continuation.Request(p.Scheduler, p.continueStorage)
+	}
+}
 
 // GetCommittedSize is safe for concurrent use.
 func (p *Publisher) GetCommittedSize() int64 { return p.size.Load() }
@@ -85,30 +97,45 @@ func (p *Publisher) AdoptFromPeers() {
 	candidates := slices.DeleteFunc(slices.Clone(p.Peers.List()), func(from *peers.Peer) bool { return p.received[from.ID] == nil })
 	slices.SortStableFunc(candidates, func(a, b *peers.Peer) int { return cmp.Compare(p.received[b.ID].Size, p.received[a.ID].Size) })
 	for _, from := range candidates {
-		head := p.received[from.ID]
-		if head.Size <= ledger.GetHeadSize(p.head) || head.OriginSignature == nil {
-			continue
-		}
-		if err := p.GetChain().VerifyHead(head); err != nil {
+		if !p.adoptHead(from.ID, p.received[from.ID]) {
 			delete(p.received, from.ID)
-			p.Peers.ReportFault(from.ID, peers.IgnoreUnknownEpoch(err))
-			continue
-		}
-		p.Committer.LearnHead(head)
-		if head.Size > p.Committer.GetSize() {
-			continue
-		}
-		// A head that a recovery before state version 4 has dropped verifies too.
-		if tree, err := p.Ledger.Log.TreeAt(head.Size); err == nil && tree.Hash == head.Root {
-			p.head = head
 		}
 	}
 }
 
+// adoptHead makes the untrusted head of a peer the checkpoint, if it is larger and this replica has executed it. It
+// returns false if head is of no further use.
+func (p *Publisher) adoptHead(from schema.MemberID, head *schema.Head) (isUsable bool) {
+	if head.OriginSignature == nil {
+		return false
+	}
+	if head.Size <= ledger.GetHeadSize(p.head) {
+		return true
+	}
+	if err := p.GetChain().VerifyHead(head); err != nil {
+		p.Peers.ReportFault(from, peers.IgnoreUnknownEpoch(err))
+		return false
+	}
+	p.Committer.LearnHead(head)
+	if head.Size > p.Committer.GetSize() {
+		return true
+	}
+	// A head that a recovery before state version 4 has dropped verifies too.
+	if tree, err := p.Ledger.Log.TreeAt(head.Size); err == nil && tree.Hash == head.Root {
+		p.head = head
+	}
+	return true
+}
+
 // RefreshCheckpoint keeps the checkpoint close behind the committed head, since none can be signed once the
-// quorum is lost. While certificates are issued, their receipts do that already.
+// quorum is lost. While certificates are issued, their receipts do that already. Without a quorum the peers
+// get the checkpoint, since each may have stored a different one.
 func (p *Publisher) RefreshCheckpoint() {
 	p.AdoptFromPeers()
+	p.repeatStorageRequest()
+	if p.head != nil && !p.HasQuorum() {
+		p.Peers.Broadcast(&peermsg.Published{Head: *p.head})
+	}
 	if p.head == p.polledHead && !p.publishing {
 		p.publishing = true
 		p.PublishHead(func() { p.publishing = false })

@@ -19,7 +19,7 @@ import (
 // overtake the backlogs of other accounts.
 const maxInteractiveRequests = 8
 
-// publicationTimeout bounds the wait of a submission for which awaitsPublication holds.
+// publicationTimeout bounds the wait of a submission for which awaitsPublication holds, unless requiresPublication does too.
 const publicationTimeout = 500 * time.Millisecond
 
 // The completion is the entry replica's path from a request's entry to its answer. A committed
@@ -57,6 +57,18 @@ func (s *submission) needsOrigin() bool { return s.isCertificate() && !s.IsContr
 // the receipt needs no origin signature. None can be signed once the quorum is lost.
 func (s *submission) awaitsPublication() bool {
 	return !s.isCertificate() && slices.ContainsFunc(s.waiters, func(w *waiter) bool { return w.client != nil })
+}
+
+// requiresPublication reports whether a success means that the checkpoint has the entry, whichever members crash next.
+// Other operations succeed without an origin signature, so that admins can repair a cluster that cannot sign.
+func (s *submission) requiresPublication() bool {
+	switch s.Verified.Operation.(type) {
+	case *schema.Register, *schema.Deregister, *schema.RevokeCertificate, *schema.RevokeInstance, *schema.RevokeToken,
+		*schema.RevokeHost, *schema.RevokeHostAndTokens:
+		return s.awaitsPublication()
+	default:
+		return false
+	}
 }
 
 func (s *submission) selectLane() issuer.Lane {
@@ -144,13 +156,15 @@ func (c *completion) flushWithHead(expectedSize int64) {
 
 // observeCommit gives head to the submissions that it covers.
 func (c *completion) observeCommit(head *schema.Head) {
-	var needOrigin, unpublished []*submission
+	var needOrigin, unstored, unpublished []*submission
 	c.awaitingHead = slices.DeleteFunc(c.awaitingHead, func(s *submission) bool {
 		switch {
 		case s.index >= head.Size:
 			return !s.inWindow
 		case s.needsOrigin():
 			needOrigin = append(needOrigin, s)
+		case s.requiresPublication():
+			unstored = append(unstored, s)
 		case s.awaitsPublication():
 			unpublished = append(unpublished, s)
 		default:
@@ -167,6 +181,9 @@ func (c *completion) observeCommit(head *schema.Head) {
 			}
 		})
 	}
+	if lane, isNeeded := selectHeadLane(unstored); isNeeded {
+		c.replyAfterStorage(head, lane, unstored)
+	}
 	if lane, isNeeded := selectHeadLane(unpublished); isNeeded {
 		// The request has committed, so it succeeds even while too few members can sign.
 		c.Signer.SignHead(head, lane, publicationTimeout, func(*schema.Head, error) {
@@ -176,6 +193,24 @@ func (c *completion) observeCommit(head *schema.Head) {
 			}
 		})
 	}
+}
+
+// replyAfterStorage answers submissions once head has its origin signature and a quorum has stored it. If either
+// fails, the callers get a temporary refusal, and repeat their requests or report an unknown outcome.
+func (c *completion) replyAfterStorage(head *schema.Head, lane issuer.Lane, submissions []*submission) {
+	replyToAll := func(err error) {
+		for _, s := range submissions {
+			s.head = head
+			c.replyIfComplete(s, err)
+		}
+	}
+	c.Signer.SignHead(head, lane, signing.Timeout, func(_ *schema.Head, err error) {
+		if err != nil {
+			replyToAll(err)
+		} else {
+			c.StoreCheckpoint(head.Size, signing.Timeout, replyToAll)
+		}
+	})
 }
 
 // replyIfComplete is called after each part of a result has arrived or failed.

@@ -55,6 +55,8 @@ type Config struct {
 		BuildRSAReply(target rsaissuer.Target, head *schema.Head, signature []byte) protocol.Message
 		SignHead(head *schema.Head, lane issuer.Lane, timeout time.Duration, done func(*schema.Head, error))
 	}
+	// StoreCheckpoint calls done, with nil once a quorum has stored a checkpoint of size, which SignHead has signed.
+	StoreCheckpoint func(size int64, timeout time.Duration, done func(error))
 	// GetRoundTrip returns the time within which a quorum answers, or zero. GetMinRoundTrip omits the members' load.
 	GetRoundTrip, GetMinRoundTrip func() time.Duration
 	// OnRefused gets each refusal of a validly signed request of a known key, unless that is a member's.

@@ -12,7 +12,6 @@ import (
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/signing"
-	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -29,18 +28,14 @@ type diskMaintenance struct {
 	keys        *keystore.Store
 	isBusy      func() bool
 	executor    *ordering.Executor
-	committer   *commit.Committer
 	publisher   *commit.Publisher
 	evidence    *commit.EvidenceStore
 	revocations *signing.RevocationCache
 
-	maintaining               bool
-	savedHead, savedPublished *schema.Head
-	savedPublication          *ledger.SignedPublication
-	// areHeadsDue forces a rewrite of the heads, which have no checksum.
-	areHeadsDue    bool
-	compressedSize int64
-	nextScrub      time.Duration
+	maintaining      bool
+	savedPublication *ledger.SignedPublication
+	compressedSize   int64
+	nextScrub        time.Duration
 }
 
 // mayDeferCompression reports whether a backlog goes first. New entries are durable in the log's journal.
@@ -55,16 +50,13 @@ func (c *diskMaintenance) updateThrottle() {
 }
 
 func (c *diskMaintenance) maintainLog() {
+	c.publisher.SaveHeads()
 	if c.maintaining {
 		return
 	}
 	c.maintaining = true
 	compress := !c.mayDeferCompression()
 	size := c.executor.GetSize()
-	heads := c.collectHeads()
-	head, published := heads.Committed, heads.Published
-	saveHeads := head != nil && (head != c.savedHead || published != c.savedPublished || c.areHeadsDue)
-	c.areHeadsDue = false
 	scrub := c.Scheduler.Now() >= c.nextScrub
 	publication := c.findUnsavedPublication()
 	var passCompleted, isPublicationSaved bool
@@ -72,9 +64,6 @@ func (c *diskMaintenance) maintainLog() {
 	c.Scheduler.Go(sched.Urgent, func() {
 		if compress {
 			err = c.Ledger.Log.Maintain()
-		}
-		if err == nil && saveHeads {
-			err = c.Ledger.SaveHeads(heads)
 		}
 		if err == nil && publication != nil {
 			err = c.Ledger.SavePublication(publication)
@@ -86,7 +75,7 @@ func (c *diskMaintenance) maintainLog() {
 			passCompleted, err = c.Ledger.Log.Scrub(scrubTileCount)
 		}
 	}, func() {
-		c.maintaining, c.savedHead, c.savedPublished = false, head, published
+		c.maintaining = false
 		if c.updateThrottle(); compress {
 			c.compressedSize = size
 		}
@@ -107,14 +96,10 @@ func (c *diskMaintenance) findUnsavedPublication() *ledger.SignedPublication {
 	return nil
 }
 
-func (c *diskMaintenance) collectHeads() *ledger.Heads {
-	return &ledger.Heads{Committed: c.committer.GetHead(), Published: c.publisher.GetHead(), Cosigned: c.committer.ListNewestCosigned()}
-}
-
 // flushLog does what the next maintainLog would, so that a start after a clean stop serves the same checkpoint and CRL.
 func (c *diskMaintenance) flushLog() (err error) {
 	c.Ledger.Log.Throttle.Set(false)
-	if heads := c.collectHeads(); heads.Committed != nil {
+	if heads := c.publisher.CollectHeads(); heads.Committed != nil {
 		err = c.Ledger.SaveHeads(heads)
 	}
 	if err == nil {
@@ -132,7 +117,7 @@ func (c *diskMaintenance) flushLog() (err error) {
 // scrubSmallFiles restores from memory the files that start-up reads whole. It runs on the loop, so
 // that it overlaps with none of their writes.
 func (c *diskMaintenance) scrubSmallFiles() {
-	c.areHeadsDue = true
+	c.publisher.RequestRewrite()
 	err := errors.Join(c.Ledger.ScrubChain(c.GetChain()), c.evidence.Scrub())
 	c.StopOnError(errors.Join(err, c.Ledger.RunScrub("secrets in the key directory", c.keys.Scrub)))
 	c.StopOnError(c.Ledger.RunScrub("chain in the key directory", func() (bool, error) { return c.keys.ScrubChain(c.GetChain()) }))

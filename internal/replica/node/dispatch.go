@@ -51,6 +51,10 @@ func (n *Node) dispatchWithinGeneration(from *peers.Peer, message peermsg.Messag
 	switch message := message.(type) {
 	case *peermsg.Published:
 		n.publisher.ReceivePublished(from.ID, &message.Head)
+	case *peermsg.StoreCheckpoint:
+		n.publisher.ReceiveStorageRequest(from.ID, &message.Head)
+	case *peermsg.CheckpointStored:
+		n.publisher.ReceiveStoredSize(from.ID, message.Size)
 	case *peermsg.Cosign:
 		n.committer.ReceiveCosign(from, message)
 	case *peermsg.Forward:

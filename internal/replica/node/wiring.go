@@ -59,8 +59,9 @@ func (n *Node) wireLifecycle(shared env.Env) {
 func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes ordering.StoredVotes) {
 	n.frontend.Init(ingress.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Proposer: &n.proposer, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
-		ConfirmHead: func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
-		OnRefused:   n.recordRefusal, CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
+		ConfirmHead:     func(done func(*schema.Refusal)) { n.names.ConfirmHead(done) },
+		StoreCheckpoint: n.publisher.StoreAtQuorum,
+		OnRefused:       n.recordRefusal, CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
 		GetRoundTrip: n.consensus.GetQuorumRoundTrip, GetMinRoundTrip: n.consensus.GetMinQuorumRoundTrip,
 	})
 	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
@@ -116,8 +117,8 @@ func (n *Node) wireStorage(shared env.Env, stored *ledger.Stored) error {
 	}, stored)
 	n.diskMaintenance = diskMaintenance{
 		Env: shared, keys: n.keys, isBusy: n.frontend.IsBusy, executor: &n.executor,
-		committer: &n.committer, publisher: &n.publisher, evidence: &n.evidence, revocations: &n.revocations,
-		savedHead: stored.Head, savedPublished: stored.Published, savedPublication: stored.Publication,
+		publisher: &n.publisher, evidence: &n.evidence, revocations: &n.revocations,
+		savedPublication: stored.Publication,
 	}
 	return n.evidence.Open(commit.EvidenceConfig{
 		Env: shared, Peers: &n.peers, Committer: &n.committer,

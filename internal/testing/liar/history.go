@@ -79,7 +79,8 @@ func (l *Liar) recordPacket(p *packet) bool {
 		if m.firstVotes[p.peer] == nil {
 			m.firstVotes[p.peer] = message
 		}
-	case *pbft.Certificate, *pbft.ViewChange, *pbft.NewView, *pbft.Checkpoint, *peermsg.Watch, *peermsg.HeadUpdate, *peermsg.Published:
+	case *pbft.Certificate, *pbft.ViewChange, *pbft.NewView, *pbft.Checkpoint, *peermsg.Watch, *peermsg.HeadUpdate, *peermsg.Published,
+		*peermsg.StoreCheckpoint:
 	default:
 		return false
 	}
@@ -176,6 +177,14 @@ func (l *Liar) forgeHeadForPeer(p *packet) bool {
 		genuine := message.Head
 		message.Head = *l.forgeHead(&genuine)
 		message.Head.OriginSignature = genuine.OriginSignature
+		return true
+	case *peermsg.StoreCheckpoint:
+		genuine := message.Head
+		message.Head = *l.forgeHead(&genuine)
+		message.Head.OriginSignature = genuine.OriginSignature
+		return true
+	case *peermsg.CheckpointStored:
+		message.Size = math.MaxInt64
 		return true
 	case *pbft.Checkpoint:
 		message.Slot += 1000

@@ -10,6 +10,6 @@
 request then succeeds anyway: admins must be able to repair a cluster that cannot sign, and the entry has committed.
 
 **Cost.** One threshold signature for each batch and entry replica, also for batches without a certificate. While too few members can sign, each such request takes up to 500 ms longer.
-A request that is confirmed after that timeout, because the quorum was lost between its commit and the signature, is published only when the quorum returns.
+That timeout was [a bug of its own](followup-reply-precedes-checkpoint.md), and registrations and revocations no longer have it.
 
 **Test.** `sim.CheckpointCoversAConfirmedRevocationWithoutAQuorum`.
