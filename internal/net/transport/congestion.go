@@ -112,3 +112,11 @@ func (w *sampleWindow) isExceeded() bool {
 // IsCongested reports whether the recent writes to most clients took over 400 ms to arrive.
 // Only Linux reports that.
 func (s *Server) IsCongested() bool { return s.admission.output.late.isExceeded() }
+
+// minClientBacklog handshakes take a worker 50 to 300 ms.
+const minClientBacklog = 256
+
+// HasClientBacklog reports whether the server is congested, or minClientBacklog clients await a handshake or a read.
+func (s *Server) HasClientBacklog() bool {
+	return s.IsCongested() || s.admission.clientCPU.countQueuedJobs()+s.admission.directCPU.countQueuedJobs() >= minClientBacklog
+}

@@ -39,6 +39,12 @@ func (p *workerPool) pushJob(priority fairshare.Priority, account string, run jo
 	}
 }
 
+func (p *workerPool) countQueuedJobs() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.jobs.Len()
+}
+
 func (p *workerPool) runJobs() {
 	p.mutex.Lock()
 	for p.jobs.Len() > 0 {

@@ -36,6 +36,8 @@ type Config struct {
 	// GetSigningKey returns the replica's current key, and IsInQuorum whether it votes and hears a quorum vote.
 	GetSigningKey func() ed25519.PrivateKey
 	IsInQuorum    func() bool
+	// HasClientBacklog reports whether heartbeats may be waiting for this replica to accept or read their connections.
+	HasClientBacklog func() bool
 	// Send delivers payload to the Receive method of a peer's Detector. It may drop it. SendUrgent does not
 	// queue it behind bulk traffic.
 	Send, SendUrgent func(to schema.MemberID, payload []byte)

@@ -10,7 +10,8 @@ import (
 
 // While the hosts cannot reach the cluster, silence says nothing about them, and the members abstain. Liars can withhold
 // heartbeats from any f members, and from others a moment later. So a member that hears too few hosts believes f+1
-// that have just heard enough. See journal/bugs/endpoints/abstention-without-end.md.
+// that have just heard enough. A delivered heartbeat reaches f+1 correct members, so one live host keeps them all from
+// abstaining, unless they have had an outage, have heard nobody or have a backlog. See journal/bugs/endpoints/abstention-without-end.md.
 
 const (
 	// A member that hears enough hosts says so every connectivityInterval, which counts for connectivityLifetime.
@@ -33,7 +34,7 @@ type isolation struct {
 // updateIsolation must run at every tick.
 func (d *Detector) updateIsolation(now time.Duration) {
 	maps.DeleteFunc(d.connectedAt, func(_ schema.MemberID, receivedAt time.Duration) bool { return now-receivedAt > connectivityLifetime })
-	isIsolated := d.tracker.checkIsolation(now)
+	isIsolated := d.tracker.checkIsolation(now, now < d.isolatedUntil || d.config.HasClientBacklog())
 	switch announcedAt, hasAnnounced := d.connectedAt[d.self]; {
 	case len(d.tracker.hosts) == 0:
 	case isIsolated && len(d.connectedAt) <= d.membership.MaxFaulty():

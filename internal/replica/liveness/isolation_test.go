@@ -21,7 +21,7 @@ func TestMemberThatHearsAThirdOfTwoRegionsOutOfThreeIsNotIsolated(t *testing.T) 
 		for _, s := range tracker.slots[:heardCount] {
 			tracker.activity.recordHost(s.host, time.Minute)
 		}
-		if actual := tracker.checkIsolation(time.Minute); actual != isExpected {
+		if actual := tracker.checkIsolation(time.Minute, true); actual != isExpected {
 			t.Errorf("with %d of 90 hosts heard, checkIsolation returns %t", heardCount, actual)
 		}
 	}

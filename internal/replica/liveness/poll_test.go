@@ -115,13 +115,30 @@ func TestProcessesOfOneHostCannotMakeAMemberAbstain(t *testing.T) {
 		f.tracker.applyChange(0, state.IncarnationChange{Index: index + 1, ID: testID, HostKey: schema.PublicKey{2}}, new(heartbeat.Key))
 	}
 	f.clock.RunFor(time.Minute)
-	if !f.tracker.checkIsolation(f.clock.Now()) {
+	if !f.tracker.checkIsolation(f.clock.Now(), true) {
 		t.Error("a member that hears no host is not isolated")
 	}
 	f.sendHeartbeat()
 	f.requireHeard(t, "the other host", true)
-	if f.tracker.checkIsolation(f.clock.Now()) {
+	if f.tracker.checkIsolation(f.clock.Now(), true) {
 		t.Error("a member that hears one of two hosts is isolated")
+	}
+}
+
+func TestMemberThatHearsFewHostsAbstainsOnlyWithABacklog(t *testing.T) {
+	for _, hasBacklog := range []bool{false, true} {
+		f := newFixture()
+		f.config.HasClientBacklog = func() bool { return hasBacklog }
+		for index := range uint32(10) {
+			f.tracker.applyChange(0, state.IncarnationChange{Index: index + 1, ID: testID, HostKey: schema.PublicKey{byte(index)}}, new(heartbeat.Key))
+		}
+		f.clock.RunFor(time.Minute)
+		f.sendHeartbeat()
+		f.requireHeard(t, "one of eleven hosts", true)
+		f.updateIsolation(f.clock.Now())
+		if isAbstaining := f.isAbstaining(f.clock.Now()); isAbstaining != hasBacklog {
+			t.Errorf("with hasBacklog = %t, isAbstaining returns %t", hasBacklog, isAbstaining)
+		}
 	}
 }
 

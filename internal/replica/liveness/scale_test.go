@@ -48,7 +48,7 @@ func BenchmarkLargeFleet(b *testing.B) {
 	}
 	for name, step := range map[string]func(){
 		"silent":    func() { f.tracker.listSilent(now) },
-		"isolation": func() { f.tracker.checkIsolation(now) },
+		"isolation": func() { f.tracker.checkIsolation(now, false) },
 		"uncertain": func() { f.tracker.hasUncertainDeadline(now) },
 		"polls":     func() { f.startPolls(now, silent) },
 		"suspicion": func() { _, _ = Messages.Unmarshal(Messages.Marshal(&Suspicion{Indexes: silent})) },

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// If fewer than one in minHeardRatio of the hosts were heard in the last hearingWindow, the fault is
-	// taken to be the cluster's or its network's. While some are heard, that holds only for maxPartialIsolation,
+	// A member that has a sign of a fault of the cluster or its network takes that fault to last until one in minHeardRatio
+	// of the hosts was heard in the last hearingWindow. While some are heard, that holds only for maxPartialIsolation,
 	// since a fleet may really have shrunk. Liars and relays can show a member only a third of the live hosts, so the
 	// ratio must exceed 4.5 for the loss of one region in three.
 	minHeardRatio       = 5
@@ -240,10 +240,12 @@ func (t *tracker) listSilent(now time.Duration) (silent schema.IndexSet) {
 }
 
 // checkIsolation must run at every tick. It reports whether too few hosts reach this member for silence to mean
-// anything. It counts hosts, so that the processes of one cannot make a member assume a network fault.
-func (t *tracker) checkIsolation(now time.Duration) bool {
+// anything. It counts hosts, so that the processes of one cannot make a member assume a network fault. Unless
+// suspectsFault is set or the member is recovering from an outage, one host is enough, since the others may be dead.
+func (t *tracker) checkIsolation(now time.Duration, suspectsFault bool) bool {
 	heardCount := t.activity.countHostsAfter(now - hearingWindow)
-	hasHeardEnough := heardCount*minHeardRatio >= len(t.hosts)
+	isRecovering := t.observingSince > 0 && now < t.observingSince+heartbeat.Timeout
+	hasHeardEnough := heardCount*minHeardRatio >= len(t.hosts) || heardCount > 0 && !suspectsFault && !isRecovering
 	if hasHeardEnough || heardCount == 0 {
 		t.fewHeardSince = now
 	}

@@ -48,6 +48,8 @@ type Network interface {
 	FetchChain(address string, chain *verify.Chain)
 	// IsCongested reports whether replies to clients are queueing in the network.
 	IsCongested() bool
+	// HasClientBacklog reports whether the handshakes, calls or replies of many clients are queueing.
+	HasClientBacklog() bool
 }
 
 // Config is everything through which a Node reaches the world.

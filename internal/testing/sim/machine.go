@@ -49,5 +49,8 @@ func (n *Network) drawDelayBetween(from, to *Machine) time.Duration {
 	return n.drawDelay() + n.SiteDelay
 }
 
+// HasClientBacklog implements node.Network.
+func (p *process) HasClientBacklog() bool { return p.IsCongested() }
+
 // IsCongested implements node.Network.
 func (p *process) IsCongested() bool { return p.replica.idleAt-p.Now() > congestionDelay }

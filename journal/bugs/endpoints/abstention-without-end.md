@@ -18,8 +18,7 @@ or liars could swap two members faster than a message travels. The window in whi
 | A host changes its forwarder unless all members acknowledge | With one replica down, every host would cycle through connections to all seven. |
 | Put the current state in the suspicion | Suspicions are sent only while some process is silent, and the question concerns the time before that. |
 
-**What remains.** Each heartbeat reaches three correct members. If over a quarter of the hosts are dead, liars can spread the rest so that three members each
-hear less than a quarter. Those cannot tell that from a fleet that is really cut off, and the abstention then ends after its 2 minutes.
+Liars could still [spread the heartbeats of a shrunken fleet](few-live-hosts-keep-the-dead.md), which was fixed later.
 
 ## Nobody is heard
 
