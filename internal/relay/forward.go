@@ -31,10 +31,11 @@ const (
 // A forwarder submits the requests of hosts as a busy host does its own. It checks no request, since a replica
 // charges each refusal to the host that the relay names.
 type forwarder struct {
-	host    *host.Host
-	window  *fairWindow[*forwardedRequest]
-	backlog fairshare.Budget[string]
-	stats   ForwardingStats
+	host     *host.Host
+	verifier replyVerifier
+	window   *fairWindow[*forwardedRequest]
+	backlog  fairshare.Budget[string]
+	stats    ForwardingStats
 	// These are latencyPeriod after the last commit that took less than maxLightLatency, and the last that took more.
 	fastUntil, slowUntil time.Duration
 	// The last commit has taken latency at the replicas, after queueingDelay here.
@@ -65,7 +66,7 @@ type forwardedRequest struct {
 }
 
 func newForwarder(h *host.Host) *forwarder {
-	f := &forwarder{host: h}
+	f := &forwarder{host: h, verifier: replyVerifier{scheduler: h.Scheduler}}
 	f.window = newFairWindow(h.Scheduler, submit.MaxRequestsInFlight, f.submitRequest)
 	return f
 }
@@ -183,9 +184,11 @@ func (f *forwarder) finishRequest(r *forwardedRequest, reply protocol.Message, c
 
 func (f *forwarder) submitRequest(started *job[*forwardedRequest]) {
 	r, store, sentEpoch, sentAt := started.value, f.host.Trust, f.host.Trust.GetChain().Epoch(), f.host.Now()
-	peers.Call(f.host.Peers, r.scope, peers.Options{IsRedundant: true, IsProxied: true}, &r.message, func(reply *protocol.Committed) (*protocol.Committed, error) {
-		return reply, submit.VerifyForwarded(store, sentEpoch, r.message.Request, reply)
-	}, func(reply *protocol.Committed, err error) {
+	verifyReply := func(reply *protocol.Committed, done func(*protocol.Committed, error)) {
+		var err error
+		f.verifier.addCheck(r.account, func() { err = submit.VerifyForwarded(store, sentEpoch, r.message.Request, reply) }, func() { done(reply, err) })
+	}
+	peers.CallWithAccept(f.host.Peers, r.scope, peers.Options{IsRedundant: true, IsProxied: true}, &r.message, verifyReply, func(reply *protocol.Committed, err error) {
 		if r.scope.Err() == nil {
 			r.job.recordOutcome(err == nil)
 		}

@@ -7,7 +7,8 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 )
 
-// maxJobsPerTurn jobs of one account start together, so that requests which share a signature reach a replica together.
+// Up to maxJobsPerTurn jobs of one account start together. Requests that share a signature then reach a replica in one
+// frame, are verified once, and are answered in one frame. See journal/signed-groups.md.
 const maxJobsPerTurn = 16
 
 // An account may run initialAccountLimit jobs, and one more for each that has succeeded. So requests that the replicas
@@ -16,6 +17,9 @@ const initialAccountLimit = 2 * maxJobsPerTurn
 
 // A fairWindow bounds the jobs that run at one time. Accounts take turns, and one may run as many jobs as the window
 // has free, so a host whose jobs never end leaves room for the others. The caller bounds the queued jobs.
+//
+// The turns follow deficit round robin: an account gains a credit of one job in each round, and starts its jobs when the
+// credit covers all of them. So an account with one job waits for one job of each other account, on average.
 type fairWindow[T any] struct {
 	scheduler sched.Scheduler
 	capacity  int
@@ -31,6 +35,8 @@ type fairWindow[T any] struct {
 	// sharedLoad counts the jobs, up to maxJobsPerTurn of each account.
 	sharedLoad int
 	filling    sched.DeferredCall
+	// creditedCount counts the accounts that have received their initial credit.
+	creditedCount int
 }
 
 type windowAccount struct {
@@ -42,6 +48,9 @@ type windowAccount struct {
 	// turn is nil unless the account is in turns or, if isUrgent is set, in urgentTurns.
 	turn     *list.Element
 	isUrgent bool
+	// credit counts the rounds since its last jobs started. It is valid once hasCredit is set.
+	credit    int
+	hasCredit bool
 }
 
 // A job is queued while it has an element, and otherwise runs until its account is nil.
@@ -142,26 +151,58 @@ func (w *fairWindow[T]) updateAccount(account *windowAccount) {
 	}
 }
 
+// mayStartTurn waits until the window has room for a whole turn. A full window would otherwise give each account
+// the single slot that has just become free.
 func (w *fairWindow[T]) mayStartTurn() bool {
-	return w.turns.Len()+w.urgentTurns.Len() > 0 && w.runningCount < w.capacity
+	freeCount := w.capacity - w.runningCount
+	if w.urgentTurns.Len() > 0 {
+		return freeCount > 0
+	}
+	return w.turns.Len() > 0 && freeCount > min(2*maxJobsPerTurn, w.capacity/maxJobsPerTurn)
+}
+
+// countStartableJobs returns the size of the account's next turn, after which it runs at most as many jobs as are free.
+func (w *fairWindow[T]) countStartableJobs(account *windowAccount) int {
+	freeCount := w.capacity - w.runningCount
+	return min(maxJobsPerTurn, account.queued.Len(), account.limit-account.runningCount, (freeCount-account.runningCount+1)/2)
+}
+
+// addCredit reports whether the account's credit now covers jobCount jobs, and if so spends it. The initial credits are
+// spread evenly, or all accounts of a burst would start in the same round.
+func (w *fairWindow[T]) addCredit(account *windowAccount, jobCount int) bool {
+	if !account.hasCredit {
+		account.credit, account.hasCredit = w.creditedCount%jobCount, true
+		w.creditedCount++
+	}
+	account.credit++
+	if account.credit < jobCount {
+		return false
+	}
+	account.credit = 0
+	return true
 }
 
 func (w *fairWindow[T]) fillWindow() {
 	var started []*job[T]
 	for w.mayStartTurn() {
 		account := cmp.Or(w.urgentTurns.Front(), w.turns.Front()).Value.(*windowAccount)
-		w.setTurn(account, nil)
-		mayStart := func() bool {
-			return account.queued.Len() > 0 && account.runningCount < min(account.limit, w.capacity-w.runningCount)
+		jobCount := w.countStartableJobs(account)
+		if jobCount > 0 && !w.addCredit(account, jobCount) {
+			w.turns.MoveToBack(account.turn) // An urgent account has one job, which its credit always covers.
+			continue
 		}
-		for count := 0; count < maxJobsPerTurn && mayStart(); count++ {
+		for range jobCount {
 			next := account.queued.Remove(account.queued.Front()).(*job[T])
-			next.element, started = nil, append(started, next)
+			next.element = nil
+			started = append(started, next)
 			account.runningCount++
-			w.queuedCount, w.runningCount = w.queuedCount-1, w.runningCount+1
+			w.runningCount++
+			w.queuedCount--
 		}
-		if mayStart() {
+		if w.countStartableJobs(account) > 0 {
 			w.setTurn(account, &w.turns)
+		} else {
+			w.setTurn(account, nil)
 		}
 	}
 	for _, next := range started {

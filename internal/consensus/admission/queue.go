@@ -30,7 +30,7 @@ const (
 
 // A turn serves up to maxRunLength values of one account, because adjacent requests of a host share its
 // term in a signature check, its record in the state, and a write. An account with at most maxSparseTickets
-// is sparse, and waits for no such run. See journal/host-runs.md.
+// is sparse, and waits for no such run, except a relayed group's. See journal/host-runs.md.
 const maxRunLength, maxSparseTickets = 32, 8
 
 // An Account names whoever is charged for a request.
@@ -59,6 +59,10 @@ type Queue[T any] struct {
 	shared     *SharedQueue[T]
 	relay      Account
 	relayLimit int
+	// skippedTurnCount is the number of the relay's next turns that its last run has used.
+	skippedTurnCount int
+	// usedAt is the time of the last TrackInteractiveAccounts before its last Push.
+	usedAt time.Duration
 }
 
 // A Ticket is one value of a Queue: queued until Pop returns it, and then in flight until Release.
@@ -209,7 +213,7 @@ func (q *Queue[T]) mayContinueRun() bool {
 		return false
 	}
 	// Since owner is below its limit, so is the first account of each order.
-	return !q.orders[bySparseness][0].isSparse() && owner.queued[0].priority == q.orders[byUrgency][0].queued[0].priority
+	return (owner.isRelayedGroup() || !q.orders[bySparseness][0].isSparse()) && owner.queued[0].priority == q.orders[byUrgency][0].queued[0].priority
 }
 
 // ListQueued returns the queued values, in a deterministic order.

@@ -15,6 +15,8 @@ const (
 	// A new account gets 1/newAccountDivisor of its relay's limit, up to the relaySpareCapacity that it has at an idle relay.
 	// Otherwise most of a relay's requests would wait for the first few of their host. See journal/burst-windows.md.
 	newAccountDivisor = 32
+	// A relay keeps its limit for idleRelayLifetime without a ticket, which a Queue of short jobs often has.
+	idleRelayLifetime = 10 * time.Second
 )
 
 // getInitialLimit returns the limit of a new account.
@@ -25,18 +27,28 @@ func (q *Queue[T]) getInitialLimit() int {
 	return min(max(q.relayLimit/newAccountDivisor, initialAccountLimit), relaySpareCapacity)
 }
 
+// isRelayedGroup reports whether the account's tickets can be the requests of one signature, which a relay sends together.
+// They leave in one run. See journal/signed-groups.md.
+func (a *accountQueue[T]) isRelayedGroup() bool {
+	return a.queue.relay != "" && len(a.queued)+a.inFlightCount <= schema.MaxRequestsPerSignature
+}
+
 // A Payer is an account, within the share of a relay unless Relay is empty.
 type Payer struct{ Relay, Account Account }
 
-// A SharedQueue is a Queue for the direct callers and one for each relay. The direct callers have every second turn, and
-// the relays divide the others equally. The zero value is empty, and must not be copied after its first use.
+// A SharedQueue is a Queue for the direct callers and one for each relay. The direct callers get half of the values that leave,
+// and the relays divide the others equally. A relayed group is not interrupted, and the others make up for it afterwards.
+// The zero value is empty, and must not be copied after its first use.
 type SharedQueue[T any] struct {
 	direct Queue[T]
-	// relays holds the queues that have had tickets since the last TrackInteractiveAccounts, in the order of their turns.
-	relays      []*Queue[T]
-	byRelay     map[Account]*Queue[T]
-	nextRelay   int
-	isRelayTurn bool
+	// relays holds the queues that have had tickets within idleRelayLifetime, in the order of their turns.
+	relays    []*Queue[T]
+	byRelay   map[Account]*Queue[T]
+	nextRelay int
+	// runQueue is nil, or the relay's queue from which Pop has taken its last value.
+	runQueue *Queue[T]
+	// directTurnCount values of the direct callers may leave before the relays' next turn.
+	directTurnCount int
 }
 
 // Push queues a value, as Queue.PushAt does.
@@ -52,34 +64,52 @@ func (s *SharedQueue[T]) Push(value T, payer Payer, priority schema.Priority, de
 			s.byRelay[payer.Relay], s.relays = queue, append(s.relays, queue)
 		}
 	}
+	queue.usedAt = s.direct.interactive.now
 	return queue.PushAt(value, payer.Account, priority, deadline, position)
 }
 
 // Pop returns the next Ticket, or nil if every queued value waits behind the limit of its account or of its relay.
-func (s *SharedQueue[T]) Pop() *Ticket[T] { return s.popInTurn((*Queue[T]).Pop) }
+func (s *SharedQueue[T]) Pop() *Ticket[T] {
+	if queue := s.runQueue; queue != nil && queue.isBelowRelayLimit() && queue.mayContinueRun() && queue.runOwner.isRelayedGroup() {
+		queue.skippedTurnCount++
+		s.directTurnCount++
+		return queue.Pop()
+	}
+	s.runQueue = nil
+	ticket := s.popInTurn((*Queue[T]).Pop)
+	if ticket != nil && ticket.owner.queue != &s.direct {
+		s.runQueue = ticket.owner.queue
+	}
+	return ticket
+}
 
 // PopInteractive is Pop for the accounts that have no backlog.
 func (s *SharedQueue[T]) PopInteractive() *Ticket[T] { return s.popInTurn((*Queue[T]).popInteractive) }
 
 func (s *SharedQueue[T]) popInTurn(pop func(*Queue[T]) *Ticket[T]) *Ticket[T] {
-	for range 2 {
-		var ticket *Ticket[T]
-		if s.isRelayTurn {
-			ticket = s.popRelayed(pop)
-		} else {
-			ticket = pop(&s.direct)
-		}
-		if s.isRelayTurn = !s.isRelayTurn; ticket != nil {
+	if s.directTurnCount > 0 {
+		if ticket := pop(&s.direct); ticket != nil {
+			s.directTurnCount--
 			return ticket
 		}
 	}
-	return nil
+	if ticket := s.popRelayed(pop); ticket != nil {
+		s.directTurnCount = 1
+		return ticket
+	}
+	s.directTurnCount = 0
+	return pop(&s.direct)
 }
 
 func (s *SharedQueue[T]) popRelayed(pop func(*Queue[T]) *Ticket[T]) *Ticket[T] {
-	for range s.relays {
+	for emptyCount := 0; emptyCount < len(s.relays); emptyCount++ {
 		s.nextRelay = (s.nextRelay + 1) % len(s.relays)
-		if queue := s.relays[s.nextRelay]; queue.queuedCount > 0 && queue.inFlightCount < queue.relayLimit {
+		switch queue := s.relays[s.nextRelay]; {
+		case queue.queuedCount == 0 || !queue.isBelowRelayLimit():
+		case queue.skippedTurnCount > 0:
+			queue.skippedTurnCount--
+			emptyCount = -1
+		default:
 			if ticket := pop(queue); ticket != nil {
 				return ticket
 			}
@@ -87,6 +117,8 @@ func (s *SharedQueue[T]) popRelayed(pop func(*Queue[T]) *Ticket[T]) *Ticket[T] {
 	}
 	return nil
 }
+
+func (q *Queue[T]) isBelowRelayLimit() bool { return q.inFlightCount < q.relayLimit }
 
 func (s *SharedQueue[T]) sumCounts(count func(*Queue[T]) int) int {
 	sum := count(&s.direct)
@@ -123,7 +155,7 @@ func (s *SharedQueue[T]) ListQueued() []T {
 func (s *SharedQueue[T]) TrackInteractiveAccounts(now time.Duration, bulkCapacity int) {
 	s.direct.TrackInteractiveAccounts(now, bulkCapacity)
 	s.relays = slices.DeleteFunc(s.relays, func(queue *Queue[T]) bool {
-		isIdle := len(queue.accounts) == 0
+		isIdle := len(queue.accounts) == 0 && now-queue.usedAt > idleRelayLifetime
 		if isIdle {
 			delete(s.byRelay, queue.relay)
 		}

@@ -40,6 +40,8 @@ type processor struct {
 	chargedCost time.Duration
 	// usedTime is the processor time of all threads.
 	usedTime time.Duration
+	// messageCount counts the messages that it has sent or received.
+	messageCount int
 }
 
 func sumOperationCosts() (total time.Duration) {
@@ -125,6 +127,7 @@ func (p *process) runHandshake(done func()) {
 // chargeMessage accounts for a message of byteCount bytes that the current callback sends or receives.
 func (p *process) chargeMessage(byteCount int) {
 	if p.replica.cluster.CoreCount > 0 {
+		p.messageCount++
 		p.chargedCost += messageLoopCost
 		p.occupyThread(messageSocketCost+time.Duration(byteCount)*byteCost, func() {})
 	}
