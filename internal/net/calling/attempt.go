@@ -98,6 +98,9 @@ func (a *Attempt[K]) Acknowledge() {
 	if r.unacknowledgedCount >= r.window {
 		r.window *= 2
 	}
+	if r.unacknowledgedCount >= r.optionalWindow {
+		r.optionalWindow *= 2
+	}
 	a.leaveWindow()
 	a.isAcknowledged = true
 	r.isSilent, r.roundTrip = false, caller.getNow()-a.startedAt

@@ -208,7 +208,8 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 				break
 			}
 		}
-		candidates = slices.DeleteFunc(candidates, func(other *replicaState[K]) bool { return other == r || !c.isConnected(other) })
+		mayDial := slices.ContainsFunc(c.replicas, (*replicaState[K]).isFull) // Only a backlog justifies further connections.
+		candidates = slices.DeleteFunc(candidates, func(other *replicaState[K]) bool { return other == r || !mayDial && !c.isConnected(other) })
 		r = c.chooseReplica(call, candidates, false)
 	}
 	if r == nil || !r.hasOpenWindow() && !call.isUrgent() {
@@ -234,7 +235,7 @@ func (c *Caller[K]) isWindowStuck(r *replicaState[K]) bool {
 // Of a backlog that another replica is draining, r gets only those that it has skipped, and one other in each stallTimeout.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool {
-		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenWindow() && !r.isFull() && c.isReady(r, r.retryState, true)
+		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenOptionalWindow() && !r.isFull() && c.isReady(r, r.retryState, true)
 	}
 	offerCall := func(call *Call[K]) {
 		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {

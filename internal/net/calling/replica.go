@@ -82,9 +82,10 @@ type replicaState[K comparable] struct {
 
 	attempts []*Attempt[K]
 	// window bounds unacknowledgedCount. It grows as in TCP's slow start, and a failure resets it to 1,
-	// so that one attempt tests a replica for all the calls.
-	window, unacknowledgedCount int
-	hasHadUrgentCall            bool
+	// so that one attempt tests a replica for all the calls. The copies of redundant calls are also bounded by
+	// optionalWindow, which alone is reset by a decline: a loaded replica still takes required attempts.
+	window, optionalWindow, unacknowledgedCount int
+	hasHadUrgentCall                            bool
 	// silentSince is the start of the first attempt after the last response, if isSilent.
 	silentSince time.Duration
 	isSilent    bool
@@ -121,7 +122,7 @@ func (c *Caller[K]) SetReplicas(replicas []Replica[K], maxFaulty int) {
 	for i, replica := range replicas {
 		states[i] = c.findReplica(replica.Key)
 		if states[i] == nil {
-			states[i] = &replicaState[K]{randomRank: c.config.Random.Uint64(), window: 1}
+			states[i] = &replicaState[K]{randomRank: c.config.Random.Uint64(), window: 1, optionalWindow: 1}
 			addedCount++
 		}
 		states[i].Replica = replica
@@ -249,7 +250,10 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 		next.retryAt = now + c.drawDelay(delay)
 		c.penalizeReplica(r, err, dialCost)
 	}
-	r.window = 1
+	r.optionalWindow = 1
+	if refusal == nil || !isOptional || refusal.Code != schema.Overloaded {
+		r.window = 1
+	}
 	r.applyFailure(next)
 	if !isRedundant || refusal == nil || refusal.Code != schema.Overloaded {
 		r.readBackoff.applyFailure(next)
@@ -300,6 +304,10 @@ func (r *replicaState[K]) isFull() bool { return len(r.attempts) >= MaxAttemptsP
 
 func (r *replicaState[K]) hasOpenWindow() bool {
 	return r.unacknowledgedCount < r.window && (!r.hasHadUrgentCall || r.unacknowledgedCount < maxSharedWindow*max(1, int(r.minRoundTrip/sharedWindowPeriod)))
+}
+
+func (r *replicaState[K]) hasOpenOptionalWindow() bool {
+	return r.unacknowledgedCount < r.optionalWindow && r.hasOpenWindow()
 }
 
 func getRefusal(err error) *schema.Refusal {

@@ -1,0 +1,32 @@
+package calling_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/calling"
+)
+
+func TestBacklogPassesPausedReplicasToUnconnectedOnes(t *testing.T) {
+	f := newFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Minute))
+	setBehaviour(f.replicas[1:3], ignoreAttempt)
+	f.startRequests(5 * calling.MaxAttemptsPerReplica)
+	f.RunFor(time.Second)
+	f.expectBetween("required attempt count", f.sumCounts().requiredCount, 5*calling.MaxAttemptsPerReplica-2, 5*calling.MaxAttemptsPerReplica)
+}
+
+func TestDeclinedCopyDoesNotCloseTheWindowOfRequiredAttempts(t *testing.T) {
+	f := newConnectedFixture(t)
+	setBehaviour(f.replicas, serveUnderLoad(time.Second))
+	f.startRequests(256)
+	f.RunFor(2 * time.Second)
+	primary := f.replicas[0]
+	f.caller.Start(&calling.Call[*replica]{Send: f.sendAttempt, IsRedundant: true, FirstRank: 1})
+	f.RunFor(2 * roundTrip)
+	f.expectBetween("the primary's optional attempt count", primary.optionalCount, 1, 1)
+	earlierCount := primary.requiredCount
+	f.startRequests(64)
+	f.RunFor(roundTrip + time.Millisecond)
+	f.expectEqual("required attempt count after one round trip", primary.requiredCount-earlierCount, 64)
+}
