@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
 )
@@ -91,5 +92,56 @@ func TestWindowStartsEachJobOnceAndInItsAccountsOrder(t *testing.T) {
 	}
 	if len(window.accounts)+window.turns.Len()+window.sharedLoad != 0 {
 		t.Errorf("%d accounts and %d turns remain, expected none", len(window.accounts), window.turns.Len())
+	}
+}
+
+// startBurst queues groupSize jobs of each of accountCount accounts. One running job ends in each nanosecond.
+func startBurst(clock *sched.Virtual, accountCount, groupSize int, observeStart func(account string)) *fairWindow[string] {
+	var window *fairWindow[string]
+	var lastEnd time.Duration
+	window = newFairWindow(clock, 1024, func(started *job[string]) {
+		observeStart(started.value)
+		lastEnd = max(lastEnd, clock.Now()) + 1
+		clock.After(lastEnd-clock.Now(), func() { window.removeJob(started) })
+	})
+	for number := range accountCount * groupSize {
+		window.addJob(fmt.Sprint(number/groupSize), fmt.Sprint(number/groupSize))
+	}
+	return window
+}
+
+func TestFullWindowStartsTheJobsOfAnAccountTogether(t *testing.T) {
+	const accountCount = 1000
+	for _, groupSize := range []int{1, 4, 10, maxJobsPerTurn} {
+		type turn struct {
+			account   string
+			startedAt time.Duration
+		}
+		clock, turns := new(sched.Virtual), map[turn]int{}
+		startBurst(clock, accountCount, groupSize, func(account string) { turns[turn{account, clock.Now()}]++ })
+		clock.RunFor(time.Second)
+		if len(turns) != accountCount {
+			t.Errorf("%d groups of %d jobs have started in %d turns, expected one each", accountCount, groupSize, len(turns))
+		}
+	}
+}
+
+func TestSingleJobWaitsForOneJobOfEachOtherAccount(t *testing.T) {
+	const accountCount, groupSize = 1000, 10
+	for arrival := time.Duration(0); arrival < accountCount*groupSize; arrival += 500 {
+		clock, startedCount, earlierCount := new(sched.Virtual), 0, -1
+		window := startBurst(clock, accountCount, groupSize, func(account string) {
+			if account == "quiet" {
+				earlierCount = startedCount
+			}
+			startedCount++
+		})
+		clock.RunFor(arrival)
+		startedCount = 0
+		window.addJob("quiet", "quiet")
+		clock.RunFor(time.Second)
+		if earlierCount < 0 || earlierCount > accountCount+groupSize {
+			t.Errorf("a job that arrives after %v has waited for %d others, expected at most %d", arrival, earlierCount, accountCount+groupSize)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -76,5 +77,43 @@ func TestNewAccountOfAProvenRelayStartsWithAWholeTurn(t *testing.T) {
 	releaseTickets(980, false)
 	if count := countStarted("after waste"); count != initialAccountLimit {
 		t.Errorf("a wasteful relay's account has %d values in flight, expected %d", count, initialAccountLimit)
+	}
+}
+
+func TestRelayedGroupLeavesInOneRunWithinItsRelaysShare(t *testing.T) {
+	const groupSize = initialAccountLimit
+	var queue SharedQueue[Payer]
+	for index := range 3000 {
+		for _, payer := range []Payer{{"groups", Account(fmt.Sprint(index % 750))}, {"singles", Account(fmt.Sprint(index))}, {Account: "host"}} {
+			queue.Push(payer, payer, schema.PriorityService, 0, time.Duration(index))
+		}
+	}
+	var order []Payer
+	counts := map[Account]int{}
+	for range 1000 * groupSize {
+		ticket := queue.Pop()
+		order = append(order, ticket.Value)
+		counts[ticket.Value.Relay]++
+		ticket.Release(true)
+	}
+	groupCount := len(slices.DeleteFunc(slices.Compact(order), func(payer Payer) bool { return payer.Relay != "groups" }))
+	if groupCount != 250 || counts["groups"] != 1000 || counts["singles"] != 1000 {
+		t.Errorf("turns by relay are %v with %d runs of groups, expected 1000 for each relay and 250", counts, groupCount)
+	}
+}
+
+func TestIdleRelayKeepsItsLimitForAWhile(t *testing.T) {
+	var queue SharedQueue[int]
+	for range 1000 {
+		queue.Push(0, Payer{"relay", "host"}, schema.PriorityService, 0, 0)
+		queue.Pop().Release(true)
+	}
+	queue.TrackInteractiveAccounts(idleRelayLifetime, 0)
+	if relay := queue.byRelay["relay"]; relay == nil || relay.relayLimit <= initialRelayLimit {
+		t.Fatal("the relay has lost its limit within idleRelayLifetime")
+	}
+	queue.TrackInteractiveAccounts(idleRelayLifetime+1, 0)
+	if len(queue.byRelay)+len(queue.relays) > 0 {
+		t.Error("the relay is retained after idleRelayLifetime")
 	}
 }
