@@ -32,6 +32,7 @@ import (
 var (
 	stormHostCount   = flag.Int("hosts", 1000, "number of hosts in BenchmarkStorm")
 	stormBatchLength = flag.Int("batch", 640, "requests per batch in BenchmarkStorm")
+	maxRunLength     = flag.Int("run-length", schema.MaxRequestsPerSignature, "most consecutive requests of one host in BenchmarkStorm")
 	hasIncarnations  = flag.Bool("incarnations", false, "whether the requests of BenchmarkStorm belong to a process, as an agent's do")
 )
 
@@ -60,14 +61,7 @@ func BenchmarkStorm(b *testing.B) {
 	d.ledger, _, err = ledger.Open(disk.Directory(b.TempDir()), d.source.GetChain().Genesis(), slog.New(slog.DiscardHandler))
 	d.requireError(err, nil)
 	defer d.ledger.Close()
-	for number := range *stormHostCount {
-		name := fmt.Sprint("host-", number)
-		d.source.Execute(d.source.SignEnroll(name), d.source.Sign(name, &schema.OpenIncarnation{Process: schema.AgentProcess}))
-		d.hostKeys, d.incarnations = append(d.hostKeys, verifytest.DeriveKey(name)), append(d.incarnations, 0)
-		if *hasIncarnations {
-			d.incarnations[number] = schema.IncarnationID(d.source.Machine.View().LogSize() - 2)
-		}
-	}
+	d.enrollHosts()
 	for range 1000 { // more than a bundle has
 		d.leafKeys = append(d.leafKeys, testutil.Must(x509.MarshalPKIXPublicKey(testutil.Must(ecdsa.GenerateKey(elliptic.P256(), nil)).Public())))
 	}
@@ -76,6 +70,25 @@ func BenchmarkStorm(b *testing.B) {
 	d.last = batches[len(batches)-1]
 	for _, phase := range []string{"first", "renewal", "release"} {
 		b.Run(phase, func(b *testing.B) { d.runPhase(b, phase == "release") })
+	}
+}
+
+func (d *stormDriver) enrollHosts() {
+	for first := 0; first < *stormHostCount; first += *stormBatchLength {
+		var enrollments, openings []*schema.Request
+		for number := first; number < min(first+*stormBatchLength, *stormHostCount); number++ {
+			name := fmt.Sprint("host-", number)
+			enrollments, d.hostKeys = append(enrollments, d.source.SignEnroll(name)), append(d.hostKeys, verifytest.DeriveKey(name))
+		}
+		d.source.Execute(enrollments...)
+		sign := d.source.NewSigner()
+		for offset, key := range d.hostKeys[first:] {
+			openings, d.incarnations = append(openings, sign(key, &schema.OpenIncarnation{Process: schema.AgentProcess})), append(d.incarnations, 0)
+			if *hasIncarnations {
+				d.incarnations[first+offset] = schema.IncarnationID(d.source.Machine.View().LogSize() + int64(offset))
+			}
+		}
+		d.source.Execute(openings...)
 	}
 }
 
@@ -117,7 +130,7 @@ func (d *stormDriver) runPhase(b *testing.B, isRelease bool) {
 // makeRequests gives each host a run of requests under one signature. A service has four instances, far apart in the order.
 func (d *stormDriver) makeRequests(first, end int, isRelease bool) []state.VerifiedRequest {
 	var encoded [][]byte
-	runLength := min(schema.MaxRequestsPerSignature, *instanceCountFlag / *stormHostCount)
+	runLength := min(*maxRunLength, *instanceCountFlag / *stormHostCount)
 	for ; first < end; first += runLength {
 		hostNumber := first / runLength % len(d.hostKeys)
 		var run []*schema.Request
