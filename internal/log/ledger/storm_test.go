@@ -42,7 +42,7 @@ const stormRate, retainedSeconds = 30_000, 15
 // A stormDriver calls the stages of a Ledger in sequence, and its maintenance as often as a busy replica does.
 type stormDriver struct {
 	*fixture
-	hostKeys     []ed25519.PrivateKey
+	hostKeys     [][ed25519.PrivateKeySize]byte
 	incarnations []schema.IncarnationID
 	leafKeys     [][]byte
 	last         *ledger.Batch
@@ -67,7 +67,7 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	head := d.source.Publish()
 	batches := testutil.Must(d.ledger.Replay(d.readEntriesUntil(head), nil, head.Tree))
-	d.last = batches[len(batches)-1]
+	d.last, d.source.Machine = batches[len(batches)-1], nil
 	for _, phase := range []string{"first", "renewal", "release"} {
 		b.Run(phase, func(b *testing.B) { d.runPhase(b, phase == "release") })
 	}
@@ -78,12 +78,12 @@ func (d *stormDriver) enrollHosts() {
 		var enrollments, openings []*schema.Request
 		for number := first; number < min(first+*stormBatchLength, *stormHostCount); number++ {
 			name := fmt.Sprint("host-", number)
-			enrollments, d.hostKeys = append(enrollments, d.source.SignEnroll(name)), append(d.hostKeys, verifytest.DeriveKey(name))
+			enrollments, d.hostKeys = append(enrollments, d.source.SignEnroll(name)), append(d.hostKeys, [ed25519.PrivateKeySize]byte(verifytest.DeriveKey(name)))
 		}
 		d.source.Execute(enrollments...)
 		sign := d.source.NewSigner()
 		for offset, key := range d.hostKeys[first:] {
-			openings, d.incarnations = append(openings, sign(key, &schema.OpenIncarnation{Process: schema.AgentProcess})), append(d.incarnations, 0)
+			openings, d.incarnations = append(openings, sign(key[:], &schema.OpenIncarnation{Process: schema.AgentProcess})), append(d.incarnations, 0)
 			if *hasIncarnations {
 				d.incarnations[first+offset] = schema.IncarnationID(d.source.Machine.View().LogSize() + int64(offset))
 			}
@@ -125,6 +125,10 @@ func (d *stormDriver) runPhase(b *testing.B, isRelease bool) {
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/count, "B-allocated")
 	b.ReportMetric(float64(after.HeapSys)/1e6, "MB-heap")
+	runtime.GC()
+	processorStart = testutil.ReadCPUTime()
+	runtime.GC()
+	b.ReportMetric((testutil.ReadCPUTime()-processorStart).Seconds()*1000, "ms-collection")
 }
 
 // makeRequests gives each host a run of requests under one signature. A service has four instances, far apart in the order.
@@ -133,23 +137,24 @@ func (d *stormDriver) makeRequests(first, end int, isRelease bool) []state.Verif
 	runLength := min(*maxRunLength, *instanceCountFlag / *stormHostCount)
 	for ; first < end; first += runLength {
 		hostNumber := first / runLength % len(d.hostKeys)
+		hostKey := slices.Clone(d.hostKeys[hostNumber][:]) // crypto/ed25519 caches an expanded key while its slice is reachable.
 		var run []*schema.Request
 		for position := first; position < min(first+runLength, end); position++ {
 			number := int(int64(position) * 1_000_003 % int64(*instanceCountFlag))
 			issue := audittest.NewIssue(fmt.Sprint("service-", number/4), fmt.Sprint("i", number), fmt.Sprintf("10.%d.%d.%d:443", byte(number>>16), byte(number>>8), byte(number)))
 			issue.PublicKeyInfo, issue.Incarnation = d.leafKeys[position%len(d.leafKeys)], d.incarnations[hostNumber]
 			request := &schema.Request{
-				Author: schema.PublicKeyOf(d.hostKeys[hostNumber]), Sequence: schema.NextSequence(0, d.last.View.LogSize()) + rand.Uint64N(1<<19),
+				Author: schema.PublicKeyOf(hostKey), Sequence: schema.NextSequence(0, d.last.View.LogSize()) + rand.Uint64N(1<<19),
 				Expiry: d.last.View.Seal().Age + time.Second, Operation: issue,
 			}
 			if isRelease {
 				request.Operation = &schema.Release{Name: issue.Name, Incarnation: issue.Incarnation}
-				schema.SignRequests(d.source.GenesisHash(), d.hostKeys[hostNumber], request)
+				schema.SignRequests(d.source.GenesisHash(), hostKey, request)
 			}
 			run = append(run, request)
 		}
 		if !isRelease {
-			schema.SignRequests(d.source.GenesisHash(), d.hostKeys[hostNumber], run...)
+			schema.SignRequests(d.source.GenesisHash(), hostKey, run...)
 		}
 		for _, request := range run {
 			encoded = append(encoded, request.Marshal())
