@@ -102,49 +102,17 @@ func (w *changeWriter) setLeaf(leaf trie.Node) {
 // ListChanges returns the changes from base to next, or more than MaxChanges of them.
 func ListChanges(base, next trie.Trie) Changes {
 	var w changeWriter
-	w.compareNodes(base.RootNode(), next.RootNode())
+	for oldLeaf, leaf := range next.Differences(base) {
+		if leaf.IsZero() {
+			w.Deleted = append(w.Deleted, oldLeaf.Key())
+		} else {
+			w.setLeaf(leaf)
+		}
+		if w.Count() > MaxChanges {
+			break
+		}
+	}
 	return w.Changes
-}
-
-func (w *changeWriter) compareNodes(base, next trie.Node) {
-	if base.IsSame(next) || w.Count() > MaxChanges || !base.IsZero() && !next.IsZero() && base.Hash() == next.Hash() {
-		return
-	}
-	// The two are compared below the first bit at which one of them branches, or at which they differ.
-	var keys [2]trie.Key
-	depth := trie.KeyBits
-	for index, n := range [2]trie.Node{base, next} {
-		if !n.IsZero() {
-			keys[index], depth = n.Key(), min(depth, n.Depth())
-		}
-	}
-	if !base.IsZero() && !next.IsZero() {
-		depth = min(depth, countCommonBits(&keys[0], &keys[1]))
-	}
-	switch {
-	case depth < trie.KeyBits:
-		for side := range 2 {
-			w.compareNodes(getHalf(base, &keys[0], depth, side), getHalf(next, &keys[1], depth, side))
-		}
-	case next.IsZero():
-		w.Deleted = append(w.Deleted, keys[0])
-	default:
-		w.setLeaf(next)
-	}
-}
-
-// getHalf returns the part of n whose keys have side as their bit at depth. N has key, and does not branch above depth.
-func getHalf(n trie.Node, key *trie.Key, depth, side int) trie.Node {
-	switch {
-	case n.IsZero():
-		return n
-	case n.Depth() == depth:
-		return n.Child(side)
-	case getBit(key, depth) == side:
-		return n
-	default:
-		return trie.Node{}
-	}
 }
 
 // A Page holds the PageSize leaves that follow some key, or all that do.

@@ -110,17 +110,6 @@ func (t Trie) SummarizeFrom(start Key) iter.Seq2[Key, LeafSummary] {
 	}
 }
 
-// ChangedSince yields the keys that old lacks or maps to another value, and copies of their values in t, in
-// key order. It skips the subtrees that the two have in common.
-func (t Trie) ChangedSince(old Trie) iter.Seq2[Key, []byte] {
-	return func(yield func(Key, []byte) bool) {
-		defer t.pin.KeepAlive()
-		defer old.pin.KeepAlive()
-		var values valueCopier
-		t.root.visitChanges(old.root, func(leaf node) bool { return yield(*leaf.getLongKey(), values.copyValue(leaf)) })
-	}
-}
-
 // A valueCopier copies values into shared blocks, whose length doubles up to maxValueBlockLength.
 type valueCopier struct{ block []byte }
 
@@ -171,20 +160,4 @@ func (n node) visitLeaves(start *Key, isPrefetched bool, visit func(leaf node) b
 		isPrefetched = true
 	}
 	return n.getChild(0).visitLeaves(start, isPrefetched, visit) && n.getChild(1).visitLeaves(start, isPrefetched, visit)
-}
-
-// visitChanges visits the leaves below n that are not below old. It returns false if visit does.
-func (n node) visitChanges(old node, visit func(leaf node) bool) bool {
-	if n.isNil() {
-		return true
-	}
-	prefix := n.getPrefix()
-	switch old = old.findSubtree(&prefix); {
-	case old.getHash() == n.hash:
-		return true
-	case n.kind == kindLeaf:
-		return visit(n)
-	default:
-		return n.getChild(0).visitChanges(old, visit) && n.getChild(1).visitChanges(old, visit)
-	}
 }
