@@ -56,7 +56,7 @@ type Config struct {
 	Process string
 	// MirrorNames keeps a copy of all names, so that no lookup waits for a replica. It is off
 	// because every change in the fleet then costs this client bandwidth and memory; turn it on to
-	// look up more than 4,096 services. See journal/names-partial-trie.md.
+	// look up more than 4,095 services. See journal/names-partial-trie.md.
 	MirrorNames bool
 	// DialContext opens the UDP sockets of heartbeats, which it may refuse, and every TCP connection:
 	// to replicas, to relays and, for Dial, to instances. If

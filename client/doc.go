@@ -5,5 +5,5 @@
 //
 // Invariants: no result is returned before package verify has accepted it, except for status
 // reports. Fewer than f+1 replicas can neither make a call fail nor make the client sign a request
-// again. Requests and lookups do not depend on the wall clock.
+// again. Lookups do not depend on the wall clock.
 package client

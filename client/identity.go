@@ -70,7 +70,7 @@ func (c *Client) NewIdentity(config IdentityConfig) (*Identity, error) {
 	return &Identity{c, inner}, nil
 }
 
-// Close stops renewal. The endpoint stays until its lease lapses, Client.Deregister removes it or the Client is closed.
+// Close stops renewal. The endpoint stays until its lease lapses, Client.Deregister removes it, or up to 30 s after the Client is closed.
 func (i *Identity) Close() {
 	i.inner.Close()
 }
