@@ -89,7 +89,7 @@ It needs Linux. The exit status is 1 if a request failed or an answer was wrong.
 	flags.Lookup("timeline").NoOptDefVal = "8s"
 	flags.BoolVar(&options.HasDedicatedRelay, "dedicated-relay", false, "give the first relay to the hosts that look up names, and report its cost")
 	flags.StringVar(&options.ReplicaCPUs, "replica-cpus", "", "`list` of processors to which taskset confines all replicas")
-	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "`directory` for the profiles PHASE-ROLE.pprof and PHASE-ROLE.heap of r3, relay1 and shard0, and all metrics")
+	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "`directory` for the profiles PHASE-NAME.pprof and PHASE-NAME.heap of each replica, relay1 and shard0, and all metrics")
 	return command
 }
 

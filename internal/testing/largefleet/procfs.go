@@ -69,14 +69,21 @@ func readProcessFile(pid int, name string) []byte {
 	return text
 }
 
+// readProcessStatus returns the fields of the process's stat file that follow the command's name.
+func readProcessStatus(pid int) []byte {
+	text := readProcessFile(pid, "stat")
+	return text[bytes.LastIndexByte(text, ')')+1:]
+}
+
+func isPaused(pid int) bool { return bytes.HasPrefix(readProcessStatus(pid), []byte(" T")) }
+
 // processTimes count from the start of a process. total includes kernel.
 type processTimes struct{ total, kernel, runQueue time.Duration }
 
 func readProcessTimes(pid int) (times processTimes) {
-	const userTimeField, kernelTimeField = 11, 12 // after the command's name
+	const userTimeField, kernelTimeField = 11, 12
 	const runQueueField = 1
-	text := readProcessFile(pid, "stat")
-	text = text[bytes.LastIndexByte(text, ')')+1:]
+	text := readProcessStatus(pid)
 	times.kernel = time.Duration(parseField(text, kernelTimeField)) * clockTick
 	times.total = times.kernel + time.Duration(parseField(text, userTimeField))*clockTick
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // It may have exited.

@@ -23,8 +23,6 @@ import (
 const (
 	// profileVariable holds the path of a process's profiles, without their suffixes. SIGUSR1 starts the CPU profile, and SIGUSR2 writes both.
 	profileVariable = "SEPTET_FLEET_PROFILE"
-	// profiledReplica is neither faulty by default nor in the lost datacenter.
-	profiledReplica                     = 3
 	profileTimeout, metricsTimeout      = 10 * time.Second, time.Second
 	cpuProfileSuffix, heapProfileSuffix = ".pprof", ".heap"
 	// traceVariable holds the time from the start of a CPU profile to an execution trace of traceDuration.
@@ -85,20 +83,19 @@ func (m *machine) getProfileSetting(r role) string {
 	return profileVariable + "=" + filepath.Join(m.ProfileDirectory, r.getName())
 }
 
-// isProfiled holds for one process of each kind.
+// isProfiled holds for every replica, since each may lead or be faulty, and for one process of each other kind.
 func (r role) isProfiled() bool {
-	return r.kind == replicaRole && r.number == profiledReplica || r.kind == relayRole && r.number == 1 || r.kind == shardRole && r.number == 0
+	return r.kind == replicaRole || r.kind == relayRole && r.number == 1 || r.kind == shardRole && r.number == 0
 }
 
 // startProfiles profiles this machine's processes for which isProfiled holds, until the call of its result.
 func (m *machine) startProfiles(current *phase) (stop func() error) {
 	profiled := slices.DeleteFunc(slices.Clone(m.roles), func(r role) bool { return m.ProfileDirectory == "" || !r.isProfiled() })
 	signalAll := func(sent syscall.Signal) {
-		for _, r := range profiled {
-			if process := m.getProcess(r); process.Running() {
-				_ = syscall.Kill(process.PID(), sent) // The profile of a process that has exited is missed below.
-			}
-		}
+		profiled = slices.DeleteFunc(profiled, func(r role) bool { // A paused process would write its profile in the next phase.
+			process := m.getProcess(r)
+			return !process.Running() || isPaused(process.PID()) || syscall.Kill(process.PID(), sent) != nil
+		})
 	}
 	if current.Kind == restartPhase && len(profiled) > 0 {
 		time.Sleep(time.Second) // The signal would end a process that has only just started.
@@ -110,7 +107,7 @@ func (m *machine) startProfiles(current *phase) (stop func() error) {
 		for _, r := range profiled {
 			for _, suffix := range []string{cpuProfileSuffix, heapProfileSuffix} {
 				rename := func() error {
-					return os.Rename(filepath.Join(m.ProfileDirectory, r.getName()+suffix), filepath.Join(m.ProfileDirectory, current.Name+"-"+string(r.kind)+suffix))
+					return os.Rename(filepath.Join(m.ProfileDirectory, r.getName()+suffix), filepath.Join(m.ProfileDirectory, current.Name+"-"+r.getName()+suffix))
 				}
 				renameErr := rename()
 				for ; renameErr != nil && time.Now().Before(deadline); renameErr = rename() {
