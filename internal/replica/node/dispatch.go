@@ -104,6 +104,9 @@ func (n *Node) ExpandProposal(compact *peermsg.CompactProposal) pbft.Message {
 // It is for package liar.
 func (n *Node) ProposeRequests(requests [][]byte) bool { return n.proposer.ProposeRequests(requests) }
 
+// GetViewLeaderName returns the leader of the current view, which need not have started. It is for package liar.
+func (n *Node) GetViewLeaderName() string { return n.proposer.GetViewLeaderName() }
+
 // SetChannel reports a change of the connection to a peer.
 func (n *Node) SetChannel(id schema.MemberID, channel protocol.Channel) {
 	changed := n.peers.Find(id)

@@ -160,7 +160,15 @@ func (p *Proposer) startTerm(next term) {
 
 // GetLeaderName returns "" while there is no leader, or its view has not started.
 func (p *Proposer) GetLeaderName() string {
-	if leader := p.GetChain().Latest().ByID(p.term.leader); leader != nil && p.isTermActive {
+	if !p.isTermActive {
+		return ""
+	}
+	return p.GetViewLeaderName()
+}
+
+// GetViewLeaderName is GetLeaderName for a view that need not have started.
+func (p *Proposer) GetViewLeaderName() string {
+	if leader := p.GetChain().Latest().ByID(p.term.leader); leader != nil {
 		return leader.Name
 	}
 	return ""

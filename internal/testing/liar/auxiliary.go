@@ -19,6 +19,7 @@ var auxiliaryBehaviours = map[string]*behaviour{
 		onSend:  forMessage((*Liar).complainSelectively), onReceive: forMessage((*Liar).hideComplaint),
 	},
 	"duplicate-requests": {summary: "answer each proposal with a logged request", onReceive: forMessage((*Liar).forwardDuplicate)},
+	"censor-unwatched":   {summary: "as the leader, ignore the forwarded requests that only their entry replica times", onReceive: dropUnwatched},
 	"pad-batches":        {summary: "repeat a request in each proposal, until backups relay only its digest", onSend: (*Liar).padProposal},
 	"reserve-slots":      {summary: "claim votes in all slots, so that each new view starts with null batches", onSend: forMessage((*Liar).reserveSlots)},
 	"deny-pruning":       {summary: "announce a log without a pruned or missing entry", onSend: forMessage(denyPruning)},
@@ -71,8 +72,9 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	},
 }
 
+// isLedByLiar also holds during the view change, in which a liar's own complaint would count as its resignation.
 func (l *Liar) isLedByLiar() bool {
-	leader := l.Node.Status().Leader
+	leader := l.Node.GetViewLeaderName()
 	return leader == l.config.Name || slices.Contains(l.plan.Accomplices, leader)
 }
 
@@ -86,6 +88,11 @@ func (l *Liar) hideComplaint(_ *packet, status *pbft.Status) bool {
 	}
 	status.Complaint = nil
 	return true
+}
+
+func dropUnwatched(_ *Liar, p *packet) bool {
+	forward, isForward := p.message.(*peermsg.Forward)
+	return (isForward && !forward.Urgent || isType[*peermsg.Bundle](p.message)) && p.drop()
 }
 
 // forwardDuplicate shifts the log indexes that signers predict from a proposal.
