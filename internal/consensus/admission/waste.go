@@ -22,6 +22,9 @@ const (
 	// what its two lanes and its queue for verification held when it was throttled.
 	leaderWasteRate, leaderWasteBurst = 2 * wasteRate, wasteBurst + MaxSenderCost + maxUrgentCost + 2*MaxWindowCost
 
+	// A sender's stalled requests are verified in advance up to this rate and burst, whether or not they add entries.
+	stalledRate, stalledBurst = wasteRate, 2048
+
 	bytesPerUnit = 512
 )
 
@@ -49,6 +52,7 @@ type WasteMeter struct {
 
 type senderWaste struct {
 	waste, throttle *rate.Limiter
+	stalled         *rate.Limiter
 	throttledUntil  time.Duration
 	costly          allowance
 }
@@ -68,9 +72,15 @@ func (m *WasteMeter) getSender(sender schema.MemberID) *senderWaste {
 	s := m.senders[sender]
 	if s == nil {
 		s = &senderWaste{waste: rate.NewLimiter(wasteRate, wasteBurst), throttle: rate.NewLimiter(throttledRate, throttledBurst)}
+		s.stalled = rate.NewLimiter(stalledRate, stalledBurst)
 		m.senders[sender] = s
 	}
 	return s
+}
+
+// AdmitStalled reports whether to verify a stalled request of sender, with cost, before it is forwarded or proposed.
+func (m *WasteMeter) AdmitStalled(now time.Duration, sender schema.MemberID, cost int) bool {
+	return m.getSender(sender).stalled.AllowN(toTime(now), cost)
 }
 
 // ChargeSender records that a request of sender was waste.

@@ -80,13 +80,18 @@ type Monitor struct {
 	now, roundTrip             time.Duration
 	proposalDeadline, deadline time.Duration
 	// restartedAt is the earliest time from which a request is timed.
-	restartedAt    time.Duration
-	lastDecisionAt time.Duration
-	uncommitted    []decision
+	restartedAt time.Duration
+	// isTimedFromEntry says that EnterView has set restartedAt.
+	isTimedFromEntry bool
+	lastDecisionAt   time.Duration
+	uncommitted      []decision
 	// slowestStep is the decaying maximum of measureStep.
 	slowestStep time.Duration
 	// lateness is the used fraction of the budget.
 	lateness float64
+	// enteredAt is when the view began, and inheritsBudget says that its leader shares the budget of its predecessor.
+	enteredAt      time.Duration
+	inheritsBudget bool
 
 	viewChangeCount, maxFaulty int
 	backoffDecayAt             time.Duration
@@ -117,8 +122,7 @@ func (m *Monitor) Tick(c Conditions) {
 	m.updateDeadline(c, elapsed)
 
 	budget := max(m.proposalDeadline, budgetStepCount*m.slowestStep)
-	// Under load a correct leader's proposals are often a little late, so only a delay that uses the whole budget at once counts.
-	if !c.IsCatchingUp && !c.MaySendBundles && min(c.OwnUnproposedDuration, c.Now-m.restartedAt) > m.proposalDeadline+budget {
+	if !c.IsCatchingUp && !c.MaySendBundles && m.hasStoppedProposing(c, budget) {
 		m.lateness = 1
 		m.ReportFault(c.Now, "it has stopped proposing")
 		return
@@ -131,6 +135,15 @@ func (m *Monitor) Tick(c Conditions) {
 	if m.lateness == 1 {
 		m.ReportFault(c.Now, "its decisions are late")
 	}
+}
+
+// hasStoppedProposing judges the member's own requests. Under load a correct leader's proposals are often a little late, so only
+// a delay that uses the whole budget at once counts. A successor has verified the requests of a stall, and gets only what is left for those.
+func (m *Monitor) hasStoppedProposing(c Conditions, budget time.Duration) bool {
+	if m.inheritsBudget && c.Now-c.OwnUnproposedDuration < m.enteredAt {
+		budget = time.Duration((1 - m.lateness) * float64(budget))
+	}
+	return min(c.OwnUnproposedDuration, c.Now-m.restartedAt) > m.proposalDeadline+budget
 }
 
 // updateDeadline allows for the four message delays and three writes from forwarding to decision.
@@ -166,6 +179,9 @@ func (m *Monitor) measureStep(c Conditions, elapsed time.Duration) time.Duration
 // GetDeadline returns the time within which a correct leader has a request decided.
 func (m *Monitor) GetDeadline() time.Duration { return m.deadline }
 
+// GetProposalDeadline returns the time within which a correct leader usually has a request proposed.
+func (m *Monitor) GetProposalDeadline() time.Duration { return m.proposalDeadline }
+
 func (m *Monitor) isLeaderLate(c Conditions) bool {
 	heartbeatDueAt := max(m.lastDecisionAt, m.restartedAt) + c.MaxIdleDuration
 	undecidedDuration, timedDuration := c.Now-min(c.WaitingSince, heartbeatDueAt), c.Now-m.restartedAt
@@ -191,21 +207,31 @@ func (m *Monitor) DiscountExecution(now time.Duration, slot uint64) {
 }
 
 // RestartTimers times every waiting request from start, because no leader could have decided it earlier.
-func (m *Monitor) RestartTimers(start time.Duration) { m.restartedAt = start }
+func (m *Monitor) RestartTimers(start time.Duration) {
+	m.restartedAt, m.isTimedFromEntry = start, false
+}
 
 // EnterView starts to time the leader of view. The first f leaders in quick succession may collude, so they
 // share one budget, and each later one gets its own. View 0 starts an epoch, which discards the slots that
 // were decided behind its boundary.
 func (m *Monitor) EnterView(now time.Duration, view uint64) {
 	m.RestartTimers(now + m.roundTrip/2) // by then the other members have entered it
-	m.complaintEnd = 0
+	m.complaintEnd, m.isTimedFromEntry = 0, true
 	if view == 0 {
 		m.uncommitted = nil
 	} else {
 		m.viewChangeCount, m.backoffDecayAt = m.viewChangeCount+1, now+backoffDecayTime
 	}
-	if view == 0 || m.viewChangeCount >= m.maxFaulty {
+	m.enteredAt, m.inheritsBudget = now, view != 0 && m.viewChangeCount < m.maxFaulty
+	if !m.inheritsBudget {
 		m.lateness = 0
+	}
+}
+
+// ObserveEntryDelay replaces the half round trip that EnterView allows for the other members to enter the view.
+func (m *Monitor) ObserveEntryDelay(delay time.Duration) {
+	if m.isTimedFromEntry && m.inheritsBudget {
+		m.restartedAt = m.enteredAt + delay
 	}
 }
 

@@ -62,6 +62,19 @@ func (m *member) runUnproposed(count int, latency time.Duration) {
 	}
 }
 
+// runSuccessor stalls until a complaint, enters viewCount views, and leaves the stalled request without a proposal for latency.
+func (m *member) runSuccessor(viewCount uint64, entryDelay, latency time.Duration) {
+	m.runFor(200*millisecond, func(elapsed time.Duration) { m.WaitingSince, m.OwnUnproposedDuration = m.Now, elapsed })
+	for view := range viewCount {
+		m.EnterView(m.Now, view+1)
+	}
+	m.hasComplained = false
+	m.ObserveEntryDelay(entryDelay)
+	m.runFor(latency, func(time.Duration) {
+		m.WaitingSince, m.OwnUnproposedDuration = m.Now, m.OwnUnproposedDuration+TickInterval
+	})
+}
+
 func TestComplaints(t *testing.T) {
 	for _, test := range []struct {
 		name       string
@@ -88,6 +101,10 @@ func TestComplaints(t *testing.T) {
 		{"an own request without a proposal", true, func(m *member) {
 			m.runFor(120*millisecond, func(elapsed time.Duration) { m.OwnUnproposedDuration = elapsed })
 		}},
+		{"a first successor that omits a stalled request", true, func(m *member) { m.runSuccessor(1, m.RoundTrip/2, 80*millisecond) }},
+		{"a first successor that waits for late members", false, func(m *member) { m.runSuccessor(1, m.RoundTrip/2, 70*millisecond) }},
+		{"a first successor that waits for no member", true, func(m *member) { m.runSuccessor(1, 0, 70*millisecond) }},
+		{"a second successor has its own budget", false, func(m *member) { m.runSuccessor(2, 0, 120*millisecond) }},
 		{"timely proposals", false, func(m *member) { m.runUnproposed(1000, 50*millisecond) }},
 		{"late proposals with timely decisions", true, func(m *member) { m.runUnproposed(10, 60*millisecond) }},
 		{"bundles excuse no late proposal", true, func(m *member) {

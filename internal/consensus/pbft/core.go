@@ -54,6 +54,13 @@ type peer struct {
 
 	complaint   ballot
 	complaintAt time.Duration
+	// advanceComplaint is about the view after that of complaint. It counts for as long as a complaint from advanceComplaintAt would.
+	advanceComplaint   ballot
+	advanceComplaintAt time.Duration
+
+	// The peer has entered enteredView at about enteredAt, judging by its relay of the complaints.
+	enteredView uint64
+	enteredAt   time.Duration
 
 	// statusBudget and payloadBudget count the replies left in this status interval.
 	statusBudget, payloadBudget int
@@ -122,7 +129,7 @@ func (c *Core) dispatchMessage(sender *peer, message Message) error {
 		return c.handleVote(sender, message)
 	case *Certificate:
 		if message.Phase == PhaseComplaint {
-			return c.handleComplaints(message)
+			return c.handleComplaints(sender, message)
 		}
 		return c.handleDecision(message)
 	case *ViewChange:
@@ -155,6 +162,7 @@ func (c *Core) Tick(now time.Duration) {
 	}
 	c.now = now
 	c.requestDuePayloads()
+	c.assembleNewView() // its wait for further view changes may have ended
 	complaintChanged := c.monitorLeader()
 	if c.clock < c.nextStatusAt && !complaintChanged {
 		return

@@ -136,7 +136,8 @@ type Status struct {
 	Checkpoint uint64
 	// Slots describes the slots from Checkpoint+1 on. Omitted ones have no flags.
 	Slots []SlotFlags
-	// Complaint is set for as long as the sender complains about View.
+	// Complaint is set for as long as the sender complains about View. One about the next view makes the Status an
+	// advance complaint, which gets no answer.
 	Complaint *Vote
 	// SentAt is a reading of the sender's clock.
 	SentAt time.Duration

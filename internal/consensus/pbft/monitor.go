@@ -41,6 +41,22 @@ func (c *Core) ReportPeerDown(member schema.MemberID) {
 // Timeout returns Config.Timeout after backoff. The replica can scale its own timers by it.
 func (c *Core) Timeout() time.Duration { return c.monitor.timeout }
 
+// EstimateEntryDelay returns how much later than this member the others have entered the view, which its leader must wait for.
+// That is at most half a round trip, since this member relays the complaints. It omits the replaced leader, which may be silent.
+func (c *Core) EstimateEntryDelay() (delay time.Duration) {
+	maxDelay := c.QuorumRoundTripTime() / 2
+	for _, p := range c.peers {
+		switch {
+		case p == c.self || p == c.getLeader(c.view.number) || c.view.number > 0 && p == c.getLeader(c.view.number-1):
+		case c.view.number == 0 || p.enteredView != c.view.number:
+			return maxDelay
+		default:
+			delay = max(delay, p.enteredAt-c.monitor.enteredAt)
+		}
+	}
+	return min(delay, maxDelay)
+}
+
 func (c *Core) isSilent(p *peer) bool {
 	return p != c.self && (p.isReportedDown || c.clock-p.heardAt >= c.monitor.timeout)
 }
@@ -78,13 +94,33 @@ func (c *Core) monitorLeader() bool {
 	if shouldComplain == c.self.complaint.isCountable() {
 		return false
 	}
-	c.self.complaint = ballot{}
+	c.self.complaint, c.self.advanceComplaint = ballot{}, ballot{}
 	if shouldComplain {
-		vote := Vote{c.makeStatement(PhaseComplaint, 0, schema.Hash{}), Endorsement{Member: c.self.ID}}
-		vote.Sign(c.config.Genesis, c.config.Signer)
-		c.self.complaint = ballot{vote, ballotValid}
+		c.self.complaint = ballot{c.signComplaint(c.view.number), ballotValid}
+		c.complainInAdvance()
 	}
 	return true
+}
+
+func (c *Core) signComplaint(view uint64) Vote {
+	vote := Vote{Statement{Phase: PhaseComplaint, Epoch: c.config.Epoch, View: view}, Endorsement{Member: c.self.ID}}
+	vote.Sign(c.config.Genesis, c.config.Signer)
+	return vote
+}
+
+// complainInAdvance runs when this member starts to complain. If it would complain about the successor as soon as the view
+// ends, it does so now, and both views end after one message delay. A member that ignores the message loses only that gain.
+func (c *Core) complainInAdvance() {
+	if c.IsIsolated() || c.monitor.viewChangeCount >= c.maxFaulty || !c.hasMissedStatus(c.getLeader(c.view.number+1)) {
+		return
+	}
+	vote := c.signComplaint(c.view.number + 1)
+	c.self.advanceComplaint, c.self.advanceComplaintAt = ballot{vote, ballotValid}, c.clock
+	c.broadcastMessage(&Status{View: c.view.number, Active: c.view.isActive, Checkpoint: c.checkpoint.Slot, Complaint: &vote, SentAt: c.now})
+}
+
+func (c *Core) hasMissedStatus(p *peer) bool {
+	return p != c.self && (p.isReportedDown || c.clock-p.heardAt > c.config.StatusInterval*5/4)
 }
 
 func (c *Core) isSkippedView() bool { return c.view.number < c.config.FirstView }
@@ -104,7 +140,7 @@ func (c *Core) shouldComplain() bool {
 	hasResigned := leader != c.self && leader.complaint.isInView(c.view.number)
 	isStalled := c.clock-m.progressAt >= 2*m.timeout
 	// A successor that failed together with the leader has missed a Status by now. No pipeline is lost by skipping it.
-	isAbsent := !c.view.isActive && m.viewChangeCount <= c.maxFaulty && leader != c.self && c.clock-leader.heardAt > c.config.StatusInterval*5/4
+	isAbsent := !c.view.isActive && m.viewChangeCount <= c.maxFaulty && c.hasMissedStatus(leader)
 	return m.isSuspected || isAbsent || c.isSkippedView() || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
 }
 

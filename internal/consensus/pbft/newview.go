@@ -54,12 +54,22 @@ func (p *plan) getDigest(slot uint64) schema.Hash {
 // assembleNewView starts the view once the leader has a quorum of view changes whose payloads it
 // holds. A faulty member therefore cannot block the view with a certificate for a lost payload,
 // and correct members need not keep the payloads of all earlier views.
+//
+// A reservation has no proof, and one beyond the Window would leave no room for fresh proposals. A view change
+// with such a reservation is therefore used only if the others are no quorum a round trip after the view's start.
 func (c *Core) assembleNewView() {
-	var usable []ViewChange
+	var usable, excessive []ViewChange
 	for _, viewChange := range c.view.collected {
-		if c.holdsPayloads(viewChange) {
+		switch {
+		case !c.holdsPayloads(viewChange):
+		case c.hasExcessiveReservation(viewChange):
+			excessive = append(excessive, *viewChange)
+		default:
 			usable = append(usable, *viewChange)
 		}
+	}
+	if len(excessive) > 0 && c.clock-c.monitor.enteredAt >= c.QuorumRoundTripTime() {
+		usable = append(usable, excessive...)
 	}
 	if len(usable) < c.quorumSize {
 		return
@@ -69,6 +79,12 @@ func (c *Core) assembleNewView() {
 	c.persistVote(&newViewRecord{*newView}, &newView.Vote)
 	c.activateView(newView, computePlan(newView.ViewChanges))
 	c.advanceSlots()
+}
+
+// hasExcessiveReservation reports whether viewChange reserves a slot above the Window and above all that this member has prepared.
+func (c *Core) hasExcessiveReservation(viewChange *ViewChange) bool {
+	lastSlot := max(c.checkpoint.Slot+uint64(c.config.Window), c.view.viewChange.getLastSlot()+1)
+	return len(viewChange.listCertificates()) < len(viewChange.Prepared) && viewChange.getLastSlot() > lastSlot
 }
 
 // handleNewView verifies only the checkpoint and the certificates that the plan selects. A forged

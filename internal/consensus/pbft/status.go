@@ -90,11 +90,15 @@ func (s *slot) computeFlags(p *peer, view uint64) (flags SlotFlags) {
 }
 
 func (c *Core) handleStatus(sender *peer, status *Status) error {
-	sender.complaint = ballot{}
-	if complaint := status.Complaint; complaint != nil {
-		if complaint.Member != sender.ID {
-			return fmt.Errorf("status holds a complaint of member %d, expected the sender's", complaint.Member)
-		}
+	switch complaint := status.Complaint; {
+	case complaint == nil:
+		sender.complaint, sender.advanceComplaint = ballot{}, ballot{}
+	case complaint.Member != sender.ID:
+		return fmt.Errorf("status holds a complaint of member %d, expected the sender's", complaint.Member)
+	case complaint.View == status.View+1:
+		sender.advanceComplaint, sender.advanceComplaintAt = ballot{*complaint, ballotUnverified}, c.clock
+		return nil // the sender's ordinary Status follows
+	default:
 		sender.complaint, sender.complaintAt = ballot{*complaint, ballotUnverified}, c.clock
 	}
 	if sender.statusBudget > 0 {

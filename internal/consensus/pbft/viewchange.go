@@ -66,8 +66,15 @@ func (v *ViewChange) findPrepared(slot uint64) *Certificate {
 func (c *Core) countComplaints() {
 	ballots := make([]ballot, 0, len(c.peers))
 	for _, p := range c.peers {
-		if p == c.self || (c.clock-p.complaintAt < 3*c.config.StatusInterval && c.clock >= p.mutedUntil) {
-			ballots = append(ballots, p.complaint)
+		complaint, complaintAt := p.complaint, p.complaintAt
+		if p == c.self {
+			complaintAt = c.clock
+		}
+		if !complaint.isInView(c.view.number) {
+			complaint, complaintAt = p.advanceComplaint, p.advanceComplaintAt
+		}
+		if c.clock-complaintAt < 3*c.config.StatusInterval && c.clock >= p.mutedUntil {
+			ballots = append(ballots, complaint)
 		}
 	}
 	if complaints := c.assembleCertificate(c.makeStatement(PhaseComplaint, 0, schema.Hash{}), ballots); complaints != nil {
@@ -75,7 +82,10 @@ func (c *Core) countComplaints() {
 	}
 }
 
-func (c *Core) handleComplaints(complaints *Certificate) error {
+func (c *Core) handleComplaints(sender *peer, complaints *Certificate) error {
+	if sender.enteredView != complaints.View+1 {
+		sender.enteredView, sender.enteredAt = complaints.View+1, c.clock-sender.minRoundTripTime/2
+	}
 	if complaints.View < c.view.number {
 		return nil
 	}
@@ -103,6 +113,7 @@ func (c *Core) startViewChange(complaints *Certificate) {
 	c.enterView(viewState{number: complaints.View + 1, complaints: complaints, viewChange: viewChange})
 	viewChange.Vote = *c.signVote(PhaseViewChange, c.checkpoint.Slot, viewChange.HashBody())
 	c.persistVote(&viewChangeRecord{*complaints, *viewChange}, &viewChange.Vote)
+	c.countComplaints() // advance complaints may end this view too
 }
 
 func (c *Core) enterView(view viewState) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lomafreight/septet/schema"
 )
 
 // The next leader lacks the payload that the others have prepared, and gets it from the old leader's
@@ -95,5 +97,94 @@ func TestNoSuccessorIsSkippedAfterMoreThanFViewChanges(t *testing.T) {
 	}
 	if view := c.getNode(4).core.View(); view != 2 {
 		t.Errorf("the view is %d, expected 2", view)
+	}
+}
+
+// startDistantCluster returns seven members with a message delay of 35 ms.
+func startDistantCluster(t *testing.T) *cluster {
+	c := newCluster(t, 7, 1)
+	c.delay = 35 * time.Millisecond
+	c.startAll()
+	c.runFor(time.Second)
+	return c
+}
+
+func TestSilentSuccessorIsPassedOverWithinOneMessageDelay(t *testing.T) {
+	for pausedCount := 1; pausedCount <= 2; pausedCount++ {
+		c := startDistantCluster(t)
+		for _, n := range c.nodes[:pausedCount] {
+			n.isPaused = true
+		}
+		c.runFor(200 * time.Millisecond)
+		for _, n := range c.nodes[2:] {
+			n.core.Complain()
+		}
+		c.runFor(c.delay + 15*time.Millisecond)
+		if view := c.getNode(7).core.View(); view != uint64(pausedCount) {
+			t.Errorf("with %d paused members the view is %d, expected %d", pausedCount, view, pausedCount)
+		}
+	}
+}
+
+func TestAdvanceComplaintsLapseWithTheirComplaints(t *testing.T) {
+	c := startDistantCluster(t)
+	c.isDropped = func(from, _ *node, _ Message) bool { return from.config.Self == 2 }
+	c.runFor(200 * time.Millisecond)
+	for _, n := range c.nodes[2:6] { // at most f at a time
+		n.core.Complain()
+		c.runFor(20 * time.Millisecond)
+		n.core.WithdrawComplaint()
+		c.runFor(20 * time.Millisecond)
+	}
+	c.isDropped = nil
+	c.runFor(150 * time.Millisecond)
+	c.requireView(0)
+	for _, n := range c.nodes[4:] {
+		n.core.Complain()
+	}
+	c.runFor(time.Second)
+	c.requireView(1)
+}
+
+func TestExcessiveReservationIsUsedOnlyIfTheOtherViewChangesAreNoQuorum(t *testing.T) {
+	for _, test := range []struct {
+		pausedCount  int
+		expectedSlot uint64
+	}{{0, 1}, {2, SlotCapacity}} {
+		c := startDistantCluster(t)
+		for _, n := range c.nodes[7-test.pausedCount:] {
+			n.isPaused = true
+		}
+		c.getNode(1).isFaulty = true
+		c.isDropped = func(from, _ *node, message Message) bool {
+			_, isViewChange := message.(*ViewChange)
+			return isViewChange && from.isFaulty
+		}
+		for _, n := range c.nodes[2:5] {
+			n.core.Complain()
+		}
+		next := c.getNode(2).core
+		c.runUntil(time.Second, func() bool { return next.View() == 1 })
+		forged := &ViewChange{Prepared: []Certificate{{Statement: Statement{Phase: PhasePrepare, Epoch: testEpoch, Slot: SlotCapacity}}}}
+		forged.Vote = c.signAs(1, Statement{PhaseViewChange, testEpoch, 1, 0, forged.HashBody()})
+		c.deliverMessage(1, forged, 2)
+		if !c.runUntil(3*c.delay, next.IsActive) || next.NextSlot() != test.expectedSlot {
+			t.Errorf("with %d paused members the next slot is %d, expected %d:\n%s", test.pausedCount, next.NextSlot(), test.expectedSlot, c.describeNodes())
+		}
+	}
+}
+
+func TestEntryDelayEndsOnlyOnceAllButTheTwoLeadersHaveEnteredTheView(t *testing.T) {
+	for _, pausedID := range []schema.MemberID{1, 6} {
+		c := startDistantCluster(t)
+		c.getNode(pausedID).isPaused = true
+		for _, n := range c.nodes[1:5] {
+			n.core.Complain()
+		}
+		observer := c.getNode(7).core
+		c.runFor(6 * c.delay)
+		if delay := observer.EstimateEntryDelay(); observer.View() != 1 || (delay >= c.delay*3/4) != (pausedID == 6) {
+			t.Errorf("with member %d paused, the delay is %v in view %d, expected half a round trip in view 1 only without member 6", pausedID, delay, observer.View())
+		}
 	}
 }

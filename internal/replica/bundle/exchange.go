@@ -36,6 +36,7 @@ type Config struct {
 	env.Env
 	Peers interface {
 		GetSelf() schema.MemberID
+		BroadcastDeferred(message peermsg.Message)
 		Send(to schema.MemberID, message peermsg.Message)
 		SendEncoded(to schema.MemberID, payload []byte)
 	}
@@ -44,6 +45,8 @@ type Config struct {
 	// OnProposable takes each bundle that names this member as its leader, once a quorum and all members that are not
 	// silent hold it, or a little over a round trip has passed. Its requests are not verified.
 	OnProposable func(origin schema.MemberID, digest schema.Hash, requests [][]byte)
+	// OnStalled takes each stored bundle that names no leader. Its requests are not verified.
+	OnStalled func(origin schema.MemberID, digest schema.Hash, requests [][]byte)
 }
 
 // An Exchange sends and stores bundles, and tracks which members hold them.
@@ -69,7 +72,7 @@ func (e *Exchange) Init(config Config) {
 	e.acknowledged = newExpiringMap[acknowledgement, struct{}](e.Scheduler, retention/2, maxAcknowledgements)
 }
 
-// BroadcastRequests sends requests to every member, for leader to propose.
+// BroadcastRequests sends requests to every member, for leader to propose. Leader is 0 for stalled requests.
 func (e *Exchange) BroadcastRequests(leader schema.MemberID, requests [][]byte) {
 	bundle := &peermsg.Bundle{Leader: leader, Requests: requests}
 	payload := peermsg.Messages.Marshal(bundle)
@@ -87,6 +90,9 @@ func (e *Exchange) ReceiveBundle(origin schema.MemberID, bundle *peermsg.Bundle)
 	isStored := e.stored.setValue(digest, bundle.Requests, origin, measureStoredBytes(bundle))
 	propose := func() { e.OnProposable(origin, digest, bundle.Requests) }
 	switch {
+	case bundle.Leader == 0 && isStored:
+		e.Peers.BroadcastDeferred(&peermsg.BundleStored{Digest: digest})
+		e.OnStalled(origin, digest, bundle.Requests)
 	case bundle.Leader != self && isStored:
 		e.Peers.Send(bundle.Leader, &peermsg.BundleStored{Digest: digest})
 	case bundle.Leader == self && isStored:

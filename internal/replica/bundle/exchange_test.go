@@ -23,6 +23,7 @@ type member struct {
 	Exchange
 	replica         *envtest.Replica
 	proposableCount int
+	stalledCount    int
 }
 
 func newMember(t testing.TB) *member {
@@ -30,6 +31,7 @@ func newMember(t testing.TB) *member {
 	m.Init(Config{
 		Env: m.replica.Env, Peers: &m.replica.Peers, GetRoundTrip: func() time.Duration { return roundTrip },
 		OnProposable: func(schema.MemberID, schema.Hash, [][]byte) { m.proposableCount++ },
+		OnStalled:    func(schema.MemberID, schema.Hash, [][]byte) { m.stalledCount++ },
 	})
 	return m
 }
@@ -45,6 +47,16 @@ func newBundle(leader schema.MemberID, label, count int) *peermsg.Bundle {
 func (m *member) canExpand(segments ...peermsg.Segment) bool {
 	_, isProposal := m.ExpandProposal(&peermsg.CompactProposal{Segments: segments}).(*pbft.Proposal)
 	return isProposal
+}
+
+func TestBundleWithoutALeaderIsStoredAndAcknowledgedButNotProposed(t *testing.T) {
+	m, bundle := newMember(t), newBundle(0, 0, 3)
+	m.ReceiveBundle(2, bundle)
+	m.replica.Clock.RunFor(4 * roundTrip)
+	if m.stalledCount != 1 || m.proposableCount != 0 || len(m.replica.Peers.Sent) != 1 || !m.canExpand(peermsg.Segment{Bundle: bundle.HashRequests(), Count: 3}) {
+		t.Errorf("%d stalled and %d proposable bundles and %d messages, expected one stored, stalled and acknowledged bundle",
+			m.stalledCount, m.proposableCount, len(m.replica.Peers.Sent))
+	}
 }
 
 func TestBundleIsProposableOnceAfterAllAcknowledgementsOrATimeout(t *testing.T) {

@@ -91,6 +91,19 @@ func (f *Frontend) ObserveDecision(batch *ordering.Batch) {
 	}
 }
 
+// ListUnproposed returns the window's requests that await a proposal. Under load it returns none, since those travel in bundles.
+func (f *Frontend) ListUnproposed() (unproposed []*ordering.Request) {
+	if !f.isLoadLight() {
+		return nil
+	}
+	for _, s := range f.forwarded {
+		if s.slot == 0 {
+			unproposed = append(unproposed, &s.Request)
+		}
+	}
+	return unproposed
+}
+
 // FindOldestWaiting returns the earliest times from which an undecided request and one without a proposal are timed, or the current time.
 // That is its grace period after it entered the window.
 func (f *Frontend) FindOldestWaiting(getGracePeriod func(*ordering.Request) time.Duration) (undecided, unproposed time.Duration) {

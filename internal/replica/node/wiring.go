@@ -64,7 +64,10 @@ func (n *Node) wireOrdering(shared env.Env, stored *ledger.Stored, votes orderin
 		OnRefused:       n.recordRefusal, CheckQuorum: n.checkQuorum, CheckServing: n.checkServing,
 		GetRoundTrip: n.consensus.GetQuorumRoundTrip, GetMinRoundTrip: n.consensus.GetMinQuorumRoundTrip,
 	})
-	n.bundles.Init(bundle.Config{Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip, OnProposable: n.proposer.ReceiveBundle})
+	n.bundles.Init(bundle.Config{
+		Env: shared, Peers: &n.peers, GetRoundTrip: n.consensus.GetQuorumRoundTrip,
+		OnProposable: n.proposer.ReceiveBundle, OnStalled: n.proposer.ReceiveStalled,
+	})
 	n.proposer.Init(ordering.ProposerConfig{
 		Env: shared, Peers: &n.peers, Frontend: &n.frontend, Bundles: &n.bundles, Consensus: &n.consensus, Executor: &n.executor, Committer: &n.committer,
 		OnLeaderReplaced: func(leader schema.MemberID) {

@@ -308,8 +308,7 @@ func (c *Consensus) handleReady() {
 		c.OnAccepted(c.Executor.prepareBatch(proposal, decidedSender))
 	}
 	for _, decision := range ready.Decisions {
-		leader := c.leaderOrder[decision.View%uint64(len(c.leaderOrder))]
-		c.Executor.enqueueDecision(term{c.epoch, decision.View, leader.ID}, decision)
+		c.Executor.enqueueDecision(term{c.epoch, decision.View, c.getLeader(decision.View)}, decision)
 	}
 	for i := range ready.Equivocations {
 		c.OnEquivocation(&ready.Equivocations[i])
@@ -324,6 +323,10 @@ func (c *Consensus) handleReady() {
 		})
 	}
 	c.Proposer.RequestProposal()
+}
+
+func (c *Consensus) getLeader(view uint64) schema.MemberID {
+	return c.leaderOrder[view%uint64(len(c.leaderOrder))].ID
 }
 
 // queueRecords bounds the records that wait for a disk which hangs. The next write then replaces the WAL.

@@ -69,7 +69,7 @@ func (p *Proposer) isRecentlyExecuted(digest schema.Hash) bool {
 func (p *Proposer) takeBatch() (requests [][]byte, isDue bool) {
 	now, budget := p.Scheduler.Now(), new(state.BatchBudget)
 	if !p.seals.IsPaced(now) || now >= p.lastActivity+admission.MaxHoldDuration {
-		return p.pool.TakeBatch(maxBatchRequests, maxBatchBytes, p.newSelector(budget)), true
+		return p.pool.TakeBatch(p.computeBatchLimit(), maxBatchBytes, p.newSelector(budget)), true
 	}
 	first, limited := p.pool.TakeFirst(p.examinePooled)
 	if first == nil {

@@ -38,6 +38,7 @@ type ProposerConfig struct {
 		CountUnqueued() int
 		FindOldestWaiting(getGracePeriod func(*Request) time.Duration) (undecided, unproposed time.Duration)
 		ForwardAgain()
+		ListUnproposed() []*Request
 	}
 	Bundles   *bundle.Exchange
 	Consensus *Consensus
@@ -83,7 +84,8 @@ type Proposer struct {
 	wastePaidAt             map[wasteAccount]time.Duration
 	isComplaining           bool
 	// Until bundleDelayEnd, the leader's deadline covers its wait for the acknowledgements of this member's last bundle.
-	bundleDelayEnd time.Duration
+	bundleDelayEnd      time.Duration
+	nextStalledBundleAt time.Duration
 
 	// recentSlots is in slot order. executedAt is when the log last grew.
 	recentSlots []executedSlot
@@ -138,13 +140,22 @@ func (p *Proposer) ObserveView() {
 // startTerm forwards and times everything outstanding again, since the old term's proposals may have been
 // discarded. It does not wait for the view change, so that the leader's first proposal follows its NewView.
 func (p *Proposer) startTerm(next term) {
+	endedCount := 1
 	if next.epoch != p.term.epoch {
 		p.decidedWatched = nil // slots behind the boundary are void
 	} else if p.term.leader != 0 && next.leader != 0 {
 		p.OnLeaderReplaced(p.term.leader)
+		if next.view == p.term.view+2 { // the successor was passed over
+			endedCount++
+			p.OnLeaderReplaced(p.Consensus.getLeader(next.view - 1))
+		}
 	}
 	p.term, p.isTermActive, p.isComplaining, p.termSlotCount = next, false, false, 0
-	p.monitor.EnterView(p.Scheduler.Now(), next.view)
+	for range endedCount {
+		p.monitor.EnterView(p.Scheduler.Now(), next.view)
+	}
+	// A leader without a measurement would otherwise fill the pipeline long before its first slot commits.
+	p.commitLatency = max(p.commitLatency, 2*p.Consensus.GetMinQuorumRoundTrip())
 	if next.leader == 0 {
 		return
 	}
@@ -295,8 +306,7 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 		p.pool.AssignSlot(slot)
 		p.termSlotCount++
 		p.proposedAt[slot%pipelineDepth], p.lastActivity = now, now
-		p.nextProposal = now + computeSpacing(p.commitLatency, core.QuorumRoundTripTime())
-		p.holdEnd = now + computeHold(len(requests), p.monitor.GetDeadline())
+		p.delayNextProposal(len(requests))
 		p.Consensus.handleReady()
 	}
 	return err == nil

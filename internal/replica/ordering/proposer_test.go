@@ -15,7 +15,8 @@ func (idleFrontend) CountUnqueued() int { return 0 }
 func (idleFrontend) FindOldestWaiting(func(*Request) time.Duration) (undecided, unproposed time.Duration) {
 	return 0, 0
 }
-func (idleFrontend) ForwardAgain() {}
+func (idleFrontend) ForwardAgain()              {}
+func (idleFrontend) ListUnproposed() []*Request { return nil }
 
 func TestWatchedRequestAcrossAViewChange(t *testing.T) {
 	f := newExecutorFixture(t)

@@ -11,10 +11,12 @@ type Request struct {
 	Encoded  []byte
 	Digest   schema.Hash
 	Verified state.VerifiedRequest
-	// location is set on the leader, if a bundle holds the request.
+	// location is set on the leader if a bundle holds the request, and on every member if that names no leader.
 	location bundle.Location
 	// forwardedIn is the last term in which this member has forwarded it as its entry replica.
 	forwardedIn term
+	// isBroadcast is set once this member, as its entry replica, has sent it to all as a stalled request.
+	isBroadcast bool
 	// isExecutable is the result of a dry run, in the state before checkedForSlot.
 	isExecutable   bool
 	checkedForSlot uint64

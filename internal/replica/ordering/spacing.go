@@ -14,6 +14,9 @@ const (
 	holdPerRequest = 100 * time.Microsecond
 	// holdDivisor leaves most of the members' deadline to consensus.
 	holdDivisor = 3
+	// A new leader proposes the requests of the stall at once, in batches of a targetDepth-th of them and at least
+	// minStallBatch. The oldest are then signed while the others execute. See journal/view-change-latency.md.
+	minStallBatch = 200
 )
 
 // computeSpacing returns the time between two proposals that are in flight together.
@@ -26,6 +29,31 @@ func computeSpacing(commitLatency, roundTrip time.Duration) time.Duration {
 // computeHold returns the time after a batch of requestCount requests in which only a watched request causes a proposal.
 func computeHold(requestCount int, deadline time.Duration) time.Duration {
 	return min(time.Duration(requestCount)*holdPerRequest, maxProposalSpacing, deadline/holdDivisor)
+}
+
+// isDrainingStall reports whether this leader has replaced another, and none of its slots has committed.
+func (p *Proposer) isDrainingStall() bool {
+	return p.term.view > 0 && p.countOwnSlotsInFlight() == p.termSlotCount && !p.expectsEndpointUpdates()
+}
+
+// computeBatchLimit returns the largest number of requests in the next batch.
+func (p *Proposer) computeBatchLimit() int {
+	if p.isDrainingStall() {
+		return min(max(minStallBatch, p.pool.Len()/targetDepth), maxBatchRequests)
+	}
+	return maxBatchRequests
+}
+
+// delayNextProposal follows a proposal of requestCount requests. Those of a stall indicate no rate, so they cause no hold.
+func (p *Proposer) delayNextProposal(requestCount int) {
+	now := p.Scheduler.Now()
+	p.nextProposal, p.holdEnd = now+computeSpacing(p.commitLatency, p.Consensus.GetQuorumRoundTrip()), now
+	switch {
+	case !p.isDrainingStall():
+		p.holdEnd += computeHold(requestCount, p.monitor.GetDeadline())
+	case requestCount >= minStallBatch:
+		p.nextProposal = now
+	}
 }
 
 // getProposalTime returns the earliest time for the next proposal.

@@ -24,8 +24,7 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 	if !p.Executor.verifier.hasCapacity(from) {
 		return
 	}
-	now, digests, unverified := p.Scheduler.Now(), make([]schema.Hash, len(encodings)), make([]*Request, 0, len(encodings))
-	batchhash.Sum256(digests, encodings)
+	now, digests, unverified := p.Scheduler.Now(), hashRequests(encodings), make([]*Request, 0, len(encodings))
 	for index, encoded := range encodings {
 		if !p.waste.Admit(now, from, len(encoded)) {
 			continue
@@ -64,6 +63,12 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 			}
 		}
 	})
+}
+
+func hashRequests(encodings [][]byte) []schema.Hash {
+	digests := make([]schema.Hash, len(encodings))
+	batchhash.Sum256(digests, encodings)
+	return digests
 }
 
 // ReportInvalidRequest counts a fault of sender, and complains if sender leads.

@@ -224,8 +224,11 @@ func (p *Proposer) monitorLeader() {
 	}
 	if core == nil || core.IsIsolated() {
 		p.monitor.RestartTimers(now)
+	} else {
+		p.monitor.ObserveEntryDelay(core.EstimateEntryDelay())
 	}
 	p.monitor.Tick(conditions)
+	p.broadcastStalled(conditions.OwnUnproposedDuration)
 	p.startQueued()
 	for _, watched := range p.watched {
 		if p.IsResendDue(watched.sentAt) {

@@ -13,7 +13,8 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A Bundle is a Forward to Leader that every member receives.
+// A Bundle is a Forward to Leader that every member receives. If Leader is 0, its requests are stalled: members
+// verify them in advance, and acknowledge them to all, since any may lead next.
 type Bundle struct {
 	Leader   schema.MemberID
 	Requests [][]byte

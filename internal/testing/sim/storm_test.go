@@ -33,6 +33,28 @@ func TestTwoStallingLeadersShareOneBudget(t *testing.T) {
 	}
 }
 
+// A correct third leader must stay, although it follows two liars that complain about it.
+func TestTwoDistantFaultyLeadersAreReplacedWithinTheirBound(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault      string
+		maxLatency time.Duration
+	}{
+		"paused":    {"pause", 475 * time.Millisecond},
+		"stalling":  {"favour-accomplices,reserve-slots,discard-requests,drop=proposals+votes+shares", 640 * time.Millisecond},
+		"censoring": {"favour-accomplices,reserve-slots,discard-requests,censor-unwatched,drop=shares,drop=proposals:by=r1", 600 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := runStorm(t, Storm{
+				Duration: time.Second, SiteDelay: 35 * time.Millisecond, RelaysPerSite: 2,
+				FaultyReplicas: []string{"r1", "r2"}, FaultDelay: 200 * time.Millisecond, Fault: test.fault,
+			}, test.maxLatency)
+			if result.ViewChangeCount != 2 {
+				t.Errorf("%d view changes, expected 2", result.ViewChangeCount)
+			}
+		})
+	}
+}
+
 func TestTwoPeersCannotFillALinkWithFetches(t *testing.T) {
 	result := runStorm(t, Storm{Duration: 2500 * time.Millisecond, Fault: "flood,drop=shares", FaultyReplicas: []string{"r3", "r7"}, FaultDelay: 1500 * time.Millisecond}, 250*time.Millisecond)
 	if result.ViewChangeCount != 0 {

@@ -1,0 +1,60 @@
+# Shortening the replacement of two faulty leaders
+
+## Problem
+
+With sites 70 ms apart, [two faulty leaders in a row](latency-at-peak-churn.md#open) stall requests for 540 to 955 ms in the simulator.
+That page has the method. Here each of the run's two phases lasts 0.75 s in place of 2.
+
+## The liar was too weak
+
+A liar that favours its accomplices asked its node for the leader, which has no name during a view change. If a status message fell into that time,
+the successor complained about itself, and the others took that for a resignation. So this release seemed to gain on 83329d92: 680 against 772 ms.
+With the liar repaired it has 735, and no regression. A new behaviour, `censor-unwatched`, is worse than all earlier ones: the successor proposes the
+eight requests of each member that all members time, and no other.
+
+## Changes
+
+p99 and the slowest request, in ms; one seed. Each row includes those above it.
+
+| Change | Paused | Stalling | Censoring the unwatched |
+|---|---|---|---|
+| Before | 352; 540 | 545; 735 | 565; 955 |
+| The first three below, and no second budget | 323; 505 | 509; 713 | 414; 674 |
+| The deadline starts at the entry of the members | 324; 507 | 477; 685 | |
+| Several batches | 309; 483 | 456; 648 | |
+
+**Stalled requests travel before the view change.** Once a member's oldest request is past the deadline for its proposal, it sends its unproposed requests to all, as a bundle
+that names no leader. Members verify them into their caches and acknowledge them to all. The next leader, whichever it is, verifies nothing and sends references.
+That work would follow the view change anyway. An allowance of 2,048 requests and 500 a second for each sender bounds what a liar gains. Beyond it they are verified later, as before.
+
+**A silent successor is passed over with its predecessor.** A member that starts to complain, and has not heard the successor for 125 ms, signs a complaint about the next view too.
+
+**An excessive reservation waits.** A liar's view change could reserve all 32 slots, which left the new leader one batch for two round trips. It now prefers the other view changes for a round trip.
+
+**The first successor gets no second budget** for requests that precede its view, and its deadline starts when the members are known to have entered the view.
+
+**The stall's requests go in several batches,** without a hold. One batch of 1,200 took 31 ms to execute before any signature began, and held the next for 60 ms.
+A new leader also starts with a spacing for two round trips, where it used to fill its pipeline in 60 ms.
+
+## Safety argument
+
+No change touches what a member may vote for, or when a vote is durable.
+
+- A view still ends only on `f+1` signed complaints about it. Safety does not depend on when or why views end. An advance complaint is signed at one instant of a complaint,
+  under the condition on which its signer would complain just after the view change. It lapses with the complaint or after 300 ms. Liars can store it, as they can any complaint, and end that one view.
+- The leader may choose any quorum of view changes, and still does. Its wait for others ends after a round trip, so a correct member's high reservation delays the view and cannot block it.
+- A bundle without a leader changes how a proposal travels, and fills a cache of stateless checks. No member pools or times its requests.
+- The entry delay is a maximum over members, so a liar can only raise it to the earlier half round trip. It omits the new leader and the replaced one. If the replaced one is correct, late and needed, its delay comes out of the margin.
+
+717bba9d accepts all of these messages. It overwrites an advance complaint with the ordinary status that follows, and stores a bundle without a leader and acknowledges it to nobody. So none waits for state version 5.
+
+## Options that lost
+
+All on paper.
+
+| Option | Why |
+|---|---|
+| Send the view change with the complaint | It saves 35 ms for each leader. But a member that leaves a view alone cannot vote until the next one. |
+| Reuse the view changes for the second successor, which starts at once if the first does not | Safe if a member that has committed in between refuses. A lying successor gets one correct member to commit, and the correct leader then fails too. |
+| A quorum of early complaints also ends a view | It saves 35 ms. With two liars it is the same as a shorter deadline. |
+| A successor that follows from the log | A lying leader stalls when its accomplice is next. Only a common coin prevents that, which needs a threshold scheme with unique signatures. |
