@@ -15,6 +15,8 @@ type coordinator struct {
 	peers    map[schema.MemberID]*peer
 	sessions map[uint64]*session // those that await a response
 	lanes    [LaneCount]*coordinatorLane
+	// ownProgress has the sizes of this replica's log in the last sessionTimeout, oldest first.
+	ownProgress []progressRecord
 }
 
 // A task is a target that at least one call awaits.
@@ -193,7 +195,7 @@ func (c *coordinator) switchSharing() {
 
 func (c *coordinator) getPeer(id schema.MemberID) *peer {
 	if c.peers[id] == nil {
-		c.peers[id] = &peer{id: id}
+		c.peers[id] = &peer{id: id, usualLag: peakEstimate{halfLife: latenessHalfLife}}
 	}
 	return c.peers[id]
 }

@@ -23,8 +23,8 @@ type coordinatorLane struct {
 
 	poolSize int
 	// quota mirrors that of a signer that is in every session.
-	quota                           quota
-	hedgeTimeout, earlyHedgeTimeout time.Duration // as of the latest dispatch
+	quota                                      quota
+	hedgeTimeout, earlyHedgeTimeout, roundTrip time.Duration // as of the latest dispatch
 	// hedgeCredit grows by one for each signature and each hedgeCreditInterval up to creditedUntil,
 	// and shrinks by hedgeCost for each hedged target. It keeps hedges from multiplying the work of a
 	// cluster that is slow because it is overloaded.
@@ -42,6 +42,7 @@ type batch struct {
 	sessions      []*session // that may yet succeed
 	attemptCount  int
 	lastAttemptAt time.Duration
+	isSigned      bool // by one of its sessions
 }
 
 func isFinished(pending *task) bool { return pending.finished }
@@ -100,11 +101,12 @@ func (l *coordinatorLane) dispatch() {
 		return
 	}
 	now := l.config.Scheduler.Now()
-	l.hedgeTimeout, l.earlyHedgeTimeout = l.computeHedgeTimeouts(now)
+	l.hedgeTimeout, l.earlyHedgeTimeout, l.roundTrip = l.computeHedgeTimeouts(now)
 	l.addHedgeCredit(int(now/hedgeCreditInterval - l.creditedUntil/hedgeCreditInterval))
 	l.creditedUntil = now
 	l.expireSessions(now)
 	l.startEarlyJobs()
+	l.detectStalls(now)
 
 	targetCount := 0
 	l.batches = slices.DeleteFunc(l.batches, func(b *batch) bool {
@@ -171,22 +173,15 @@ func (l *coordinatorLane) startBatch(now time.Duration) int {
 	return len(b.tasks)
 }
 
-// getHedgeTimeout returns the age at which s is overdue. The shorter timeout of an early session is often
-// a false alarm on a slow disk, so it may spend only half of the credit.
-func (l *coordinatorLane) getHedgeTimeout(s *session) time.Duration {
-	if s.isEarly && l.hedgeCredit > l.getMaxHedgeCredit()/2 {
-		return l.earlyHedgeTimeout
-	}
-	return l.hedgeTimeout
-}
-
-// retryBatch starts another session for b if all its sessions have failed or are overdue.
+// retryBatch starts another session for b if each of its sessions has failed, is overdue or awaits a stalled signer.
 func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool { return s.failed })
+	isPresumedLost := true
 	for _, s := range b.sessions {
-		if s.unansweredCount == 0 || !s.isConfirmed || now-s.startedAt < l.getHedgeTimeout(s) {
+		if !l.needsCompetitor(now, s) {
 			return
 		}
+		isPresumedLost = isPresumedLost && l.isPresumedLost(now, s)
 	}
 	isHedge := len(b.sessions) > 0
 	if isHedge && l.hedgeCredit < hedgeCost*len(b.tasks) {
@@ -197,26 +192,31 @@ func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 	if excessCount > 0 && now-b.lastAttemptAt < min(tickInterval<<min(excessCount, 8), maxRetryDelay) {
 		return
 	}
-	isOverdue := func(member *peerLane) bool {
-		return slices.ContainsFunc(member.unanswered, func(s *session) bool {
-			age := now - s.startedAt
-			return s.batch == b && age >= l.getHedgeTimeout(s) && age < lossFactor*l.hedgeTimeout
-		})
-	}
-	signers := l.selectSigners(now, len(b.tasks), isOverdue)
+	// A competitor with a stalled signer would only add work.
+	signers := l.selectSigners(now, len(b.tasks), func(member *peerLane) bool {
+		return member.isStalled && !isPresumedLost ||
+			slices.ContainsFunc(member.unanswered, func(s *session) bool { return s.batch == b && l.isOverdue(now, s, member) })
+	})
 	if signers == nil {
 		return
 	}
 	if isHedge {
 		l.hedgeCredit -= hedgeCost * len(b.tasks)
 	}
-	for _, member := range l.members {
-		if !l.isBusy() && isOverdue(member) {
-			member.lateness.record(now, member.lateness.get(now)+l.hedgeTimeout)
-		}
-	}
 	l.stats.Retries++
 	l.startSession(now, b, signers)
+}
+
+// finishBatch charges the members that the sessions of b still await, now that one has succeeded.
+func (l *coordinatorLane) finishBatch(b *batch) {
+	for _, s := range b.sessions {
+		for _, member := range s.signers {
+			if slices.Contains(member.unanswered, s) {
+				l.recordLateness(l.config.Scheduler.Now(), s, member)
+			}
+		}
+	}
+	b.isSigned = true
 }
 
 // expireSessions gives up on the responses that are more than sessionTimeout late.

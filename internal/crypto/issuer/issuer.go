@@ -27,6 +27,14 @@ type Target struct {
 	Index int64
 }
 
+// getRequiredSize returns the size of the shortest log from which a signer can derive t.
+func (t *Target) getRequiredSize() int64 {
+	if t.Kind == Head {
+		return t.Index
+	}
+	return t.Index + 1
+}
+
 // Content is what a host derives for a Target.
 type Content struct {
 	Bytes []byte

@@ -36,6 +36,9 @@ type peer struct {
 	distrustedUntil  time.Duration
 	nextPenaltyReset time.Duration
 	minRoundTrip     time.Duration // zero if unknown
+	// usualLag is how long after this replica the member reports an entry.
+	usualLag     peakEstimate
+	executedSize int64 // of its log, as last reported
 }
 
 // A peerLane is a coordinator's state for one lane to one member of the active sharing.
@@ -45,12 +48,16 @@ type peerLane struct {
 
 	latency peakEstimate // of responses with shares
 	penalty peakEstimate // for refusals and timeouts, which say nothing about how long shares take
-	// lateness is the sum of the timeouts that the member has caused at a light load. A liar is chosen
+	// lateness sums the delays beyond the timeout that the member has caused at a light load. A liar is chosen
 	// only while its sum is below that of a correct member, which bounds the requests that it can delay.
 	lateness peakEstimate
 
 	unanswered        []*session // oldest first
 	unansweredTargets int
+	// lastAnsweredNumber is the greatest number of a session that the member has answered.
+	lastAnsweredNumber uint64
+	// These are as of the latest detectStalls. An absent member's log has lagged for a whole hedge timeout.
+	isStalled, isAbsent bool
 }
 
 func (p *peer) recordRoundTrip(sample time.Duration) {
@@ -89,7 +96,10 @@ func (p *peerLane) estimateLatency(now time.Duration) time.Duration {
 func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int) time.Duration {
 	shortage := p.pool.measureShortage(now, targetCount)
 	cost := max(p.estimateLatency(now), p.penalty.get(now)) + time.Duration(p.unansweredTargets)*targetLatency + shortage
-	if shortage > hedgeTimeout {
+	if p.isStalled {
+		cost += stallCost
+	}
+	if shortage > hedgeTimeout || p.isAbsent {
 		cost += lastChoiceCost
 	}
 	if p.disconnected || now < p.distrustedUntil {
@@ -140,7 +150,7 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 // computeHedgeTimeouts derives the timeouts from the slowest member of the fastest signer set. The
 // correct members form a set, so faulty members cannot raise them. Overload raises timeout. An early
 // session takes half a round trip, or a whole one if its coordinator executes a message delay before the signers.
-func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earlyHedgeTimeout time.Duration) {
+func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earlyHedgeTimeout, roundTrip time.Duration) {
 	var ownLatency time.Duration
 	latencies, roundTrips := make([]time.Duration, len(l.members)), make([]time.Duration, len(l.members))
 	for i, member := range l.members {
@@ -162,8 +172,8 @@ func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earl
 	if l.isBusy() {
 		expected *= busyHedgeFactor
 	}
-	roundTrip := roundTrips[slowestIndex]
-	return 2*expected + hedgeMargin, max(min(expected+roundTrip/4, 2*roundTrip), hedgeMargin)
+	roundTrip = roundTrips[slowestIndex]
+	return 2*expected + hedgeMargin, max(min(expected+roundTrip/4, 2*roundTrip), hedgeMargin), roundTrip
 }
 
 // AvoidSigner keeps a member that has failed in another role out of the interactive sessions for a few seconds.

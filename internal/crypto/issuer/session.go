@@ -15,10 +15,12 @@ import (
 // A session is one attempt to sign a batch, with one signer set.
 type session struct {
 	id        uint64
+	number    uint64 // counts the sessions of this coordinator
 	lane      *coordinatorLane
 	batch     *batch
 	tasks     []*task
 	startedAt time.Duration // and again when the request is sent
+	sentAt    time.Duration // of the request
 	failed    bool
 	// isEarly says that the request preceded its targets, and awaitsTargets that they are still unavailable.
 	isEarly, awaitsTargets bool
@@ -28,6 +30,9 @@ type session struct {
 	poolGenerations []uint64
 	commitments     [][]frost.Commitment
 	shares          [][]edwards25519.Scalar
+	// reportTimes says when the signer has reported a log of requiredSize, which has all targets. It is 0 before that.
+	reportTimes  []time.Duration
+	requiredSize int64
 
 	unansweredCount int
 	// isConfirmed says that the coordinator's own job has accepted every target.
@@ -45,14 +50,15 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 	l.quota.chargeCost(now, time.Duration(len(b.tasks))*(l.nonceCost+l.shareCost))
 	l.sharing.lastSession++
 	s := &session{
-		id: l.sharing.lastSession, lane: l, batch: b, tasks: slices.Clone(b.tasks), startedAt: now,
-		signers: signers, shares: make([][]edwards25519.Scalar, len(signers)),
+		id: l.sharing.lastSession, number: l.stats.Sessions, lane: l, batch: b, tasks: slices.Clone(b.tasks), startedAt: now,
+		signers: signers, shares: make([][]edwards25519.Scalar, len(signers)), reportTimes: make([]time.Duration, len(signers)),
 	}
 	b.sessions, b.lastAttemptAt = append(b.sessions, s), now
 	b.attemptCount++
 	request := &SignRequest{Sharing: l.sharing.id, Lane: l.laneID, Session: s.id}
 	for _, pending := range s.tasks {
 		request.Targets = append(request.Targets, pending.target)
+		s.requiredSize = max(s.requiredSize, pending.target.getRequiredSize())
 	}
 	var nonceHashes [][]schema.Hash
 	for _, member := range signers {
@@ -94,7 +100,8 @@ func (l *coordinatorLane) awaitResponses(s *session) {
 
 // sendRequest sends the request of s to the other signers, or releases them if s has failed.
 func (l *coordinatorLane) sendRequest(s *session, request *SignRequest) {
-	s.startedAt = l.config.Scheduler.Now()
+	s.sentAt = l.config.Scheduler.Now()
+	s.startedAt = s.sentAt
 	payload := Messages.Marshal(request)
 	for _, member := range s.signers {
 		switch {
@@ -195,6 +202,8 @@ func (l *coordinatorLane) recordResponse(s *session, member *peerLane) {
 		latency = 0
 	}
 	member.latency.record(now, latency)
+	member.lastAnsweredNumber = max(member.lastAnsweredNumber, s.number)
+	l.recordLateness(now, s, member)
 	l.removeUnanswered(s, member)
 }
 
@@ -283,6 +292,9 @@ func (l *coordinatorLane) aggregateShares(s *session) {
 		s.prepared, s.shares, s.commitments = nil, nil, nil
 		if invalid, ok := errors.AsType[*frost.InvalidShareError](err); ok {
 			l.distrustPeers(invalid.Culprits, err)
+		}
+		if err == nil {
+			l.finishBatch(s.batch)
 		}
 		l.addHedgeCredit(len(signatures))
 		for i, signature := range signatures {

@@ -65,6 +65,7 @@ type Committer struct {
 	// stalledSize is the executed size at the previous poll.
 	stalledSize int64
 	verifier    edsig.StrictVerifier
+	onCosign    func(schema.MemberID, int64)
 }
 
 // A pendingHead collects cosignatures. Those in Head are verified.
@@ -154,7 +155,7 @@ func (c *Committer) AddBatches(batches []*ledger.Batch) {
 		early := c.early[member.ID]
 		delete(c.early, member.ID)
 		for i := range early {
-			c.ReceiveCosign(member, &early[i])
+			c.countCosign(member, &early[i])
 		}
 	}
 }
@@ -188,8 +189,18 @@ func (c *Committer) RepeatCosignature() {
 	c.stalledSize = c.Executor.GetSize()
 }
 
+// SetCosignObserver makes observer take the size of each cosignature of a peer as it arrives, unverified.
+func (c *Committer) SetCosignObserver(observer func(schema.MemberID, int64)) { c.onCosign = observer }
+
 // ReceiveCosign counts an untrusted cosignature, or keeps it until its batch is executed.
 func (c *Committer) ReceiveCosign(from *peers.Peer, cosign *peermsg.Cosign) {
+	if c.onCosign != nil {
+		c.onCosign(from.ID, cosign.Size)
+	}
+	c.countCosign(from, cosign)
+}
+
+func (c *Committer) countCosign(from *peers.Peer, cosign *peermsg.Cosign) {
 	if cosign.Size > c.Executor.GetSize() {
 		early := append(c.early[from.ID], *cosign)
 		c.early[from.ID] = early[max(0, len(early)-maxEarlyCosigns):]

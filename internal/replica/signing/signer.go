@@ -50,7 +50,10 @@ type Config struct {
 		GetSize() int64
 		GetView() *state.View
 	}
-	Committer interface{ GetView() *state.View }
+	Committer interface {
+		GetView() *state.View
+		SetCosignObserver(observer func(schema.MemberID, int64))
+	}
 	// IsPromised reports whether the replica has signed a recovery, and so releases no share.
 	IsPromised func() bool
 	// IsBusy reports whether other requests have a backlog, to which RSA signatures then yield.
@@ -144,6 +147,7 @@ func (s *Signer) newIssuer() *issuer.Issuer {
 	for _, other := range s.Peers.List() {
 		created.SetPeerConnected(other.ID, other.Channel != protocol.ChannelDown)
 	}
+	s.Committer.SetCosignObserver(created.ObserveProgress)
 	return created
 }
 
@@ -267,6 +271,7 @@ func PredictStormSize(view *state.View) int {
 // ObserveAppend resumes the signatures that wait for the log to grow.
 func (s *Signer) ObserveAppend() {
 	if s.issuer != nil {
+		s.issuer.ObserveProgress(s.self, s.Executor.GetSize())
 		s.issuer.ResumeTargets()
 		s.rsaIssuer.ResumeTasks()
 	}

@@ -11,9 +11,13 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+type testCommitter struct{ *envtest.Replica }
+
+func (testCommitter) SetCosignObserver(func(schema.MemberID, int64)) {}
+
 func newSigner(t *testing.T) (*Signer, *envtest.Replica) {
 	signer, replica := new(Signer), envtest.NewReplica(t)
-	signer.Init(Config{Env: replica.Env, Keys: replica.Keys, Peers: &replica.Peers, Executor: replica, Committer: replica})
+	signer.Init(Config{Env: replica.Env, Keys: replica.Keys, Peers: &replica.Peers, Executor: replica, Committer: testCommitter{replica}})
 	signer.RecordBatches(replica.Stored.Batches)
 	return signer, replica
 }

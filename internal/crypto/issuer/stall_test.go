@@ -1,0 +1,144 @@
+package issuer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// A slotLoad is the early sessions of member 2, one for each slot, while members 1 and 4 may fail.
+type slotLoad struct {
+	*testCluster
+	// isPaused stops the two members, and shareDelay only applies to their shares.
+	isPaused   bool
+	shareDelay time.Duration
+}
+
+const (
+	slotInterval = 3 * time.Millisecond
+	// executionDelay is the time from a proposal's arrival to its execution outside the leader's site.
+	executionDelay = 2 * oneWayDelay
+)
+
+func isFaultyLeader(id schema.MemberID) bool { return id == 1 || id == 4 }
+
+func newSlotLoad(t *testing.T) *slotLoad {
+	l := &slotLoad{testCluster: newTestCluster(t, 0)}
+	l.intercept = func(from, _ schema.MemberID, message Message) time.Duration {
+		_, isResponse := message.(*SignResponse)
+		switch {
+		case isFaultyLeader(from) && l.isPaused:
+			return dropMessage
+		case isFaultyLeader(from) && isResponse:
+			return l.shareDelay
+		default:
+			return 0
+		}
+	}
+	l.setAvailable(1)
+	return l
+}
+
+// runSlots replaces the recorded latencies, which count from the coordinator's execution.
+func (l *slotLoad) runSlots(slotCount int) {
+	l.latencies = nil
+	for range slotCount {
+		targets := l.createTargets(1)
+		l.nodes[2].SignEarly(targets)
+		for _, id := range allMembers {
+			delay := executionDelay
+			if id%3 == 1 { // The leader's site executes first.
+				delay -= oneWayDelay
+			}
+			l.clock.After(delay, func() { l.executeSlot(id, targets) })
+		}
+		l.clock.RunFor(slotInterval)
+	}
+}
+
+func (l *slotLoad) executeSlot(id schema.MemberID, targets []Target) {
+	if l.isPaused && isFaultyLeader(id) {
+		return
+	}
+	size, reportDelay := targets[0].Index+1, oneWayDelay
+	if id%3 == 2 {
+		reportDelay = 0
+	}
+	l.nodes[id].availableBelow = size
+	l.clock.After(reportDelay, func() { l.nodes[2].ObserveProgress(id, size) })
+	l.nodes[id].ResumeTargets()
+	if id == 2 {
+		l.signTargets(2, InteractiveLane, targets...)
+	}
+}
+
+func (l *slotLoad) countSlowerThan(limit time.Duration) int {
+	return len(slices.DeleteFunc(slices.Clone(l.latencies), func(latency time.Duration) bool { return latency <= limit }))
+}
+
+func TestFirstOverdueResponseRepeatsEverySessionOfItsSigner(t *testing.T) {
+	for name, injectFault := range map[string]func(*slotLoad){
+		"paused":           func(l *slotLoad) { l.isPaused = true },
+		"withholds shares": func(l *slotLoad) { l.shareDelay = dropMessage },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newSlotLoad(t)
+			l.runSlots(200)
+			l.runSlots(20)
+			if latency, retryCount := l.getLatency(100), l.nodes[2].Stats().Retries; latency > oneWayDelay/2 || retryCount > 0 {
+				t.Fatalf("without a fault the largest latency is %v with %d retries, expected the leader's site to sign at once", latency, retryCount)
+			}
+			injectFault(l)
+			l.runSlots(100)
+			l.waitForSignatures()
+			// Only the sessions whose targets were available before the timeout wait for more than their competitor.
+			if count, expected := l.countSlowerThan(3*oneWayDelay), int(oneWayDelay/slotInterval)+1; count > expected {
+				t.Errorf("%d sessions took over three delays, expected at most %d: %v", count, expected, l.latencies[:20])
+			}
+		})
+	}
+}
+
+func TestCompetitorOmitsAPausedMemberThatWasNoSigner(t *testing.T) {
+	l := newSlotLoad(t)
+	lane := l.nodes[2].coordinator.lanes[InteractiveLane]
+	for id, lateness := range map[schema.MemberID]time.Duration{4: 300 * time.Millisecond, 6: 600 * time.Millisecond} {
+		lane.findMember(id).lateness.record(l.clock.Now(), lateness)
+	}
+	l.runSlots(200)
+	l.isPaused = true
+	l.runSlots(100)
+	l.waitForSignatures()
+	if latency, expected := l.getLatency(100), hedgeMargin+2*oneWayDelay+2*tickInterval; latency > expected {
+		t.Errorf("the largest latency is %v, expected one timeout and one round trip, or %v", latency, expected)
+	}
+}
+
+// Members 3 and 6 have paused before, which must not count for more than delays that recur.
+func TestSignerThatReportsItsLogAndDelaysItsSharesIsAvoided(t *testing.T) {
+	l := newSlotLoad(t)
+	lane := l.nodes[2].coordinator.lanes[InteractiveLane]
+	for _, id := range []schema.MemberID{3, 6} {
+		lane.findMember(id).lateness.record(l.clock.Now(), 50*time.Millisecond)
+	}
+	l.shareDelay = 22 * time.Millisecond
+	l.runSlots(200)
+	l.runSlots(1000)
+	if count := l.countSlowerThan(oneWayDelay); count > 5 {
+		t.Errorf("%d of 1000 sessions have waited for the late signers, expected at most 5 probes", count)
+	}
+}
+
+func TestFalseAlarmsLeaveCreditForAFault(t *testing.T) {
+	l := newSlotLoad(t)
+	lane := l.nodes[2].coordinator.lanes[InteractiveLane]
+	l.runSlots(20)
+	member := lane.findMember(1)
+	shortest := lane.getEarlyTimeout(l.clock.Now(), member)
+	lane.hedgeCredit = lane.getMaxHedgeCredit() / 2
+	if timeout := lane.getEarlyTimeout(l.clock.Now(), member); shortest >= lane.earlyHedgeTimeout || timeout != lane.hedgeTimeout {
+		t.Errorf("the timeout is %v with all credit and %v with half, expected less than %v, and %v", shortest, timeout, lane.earlyHedgeTimeout, lane.hedgeTimeout)
+	}
+}
