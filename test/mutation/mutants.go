@@ -61,12 +61,12 @@ var mutants = []mutant{
 	},
 	{
 		"a withdrawn complaint still counts", "internal/consensus/pbft/status.go",
-		"sender.complaint = ballot{}\n", "if status.Complaint == nil { sender.complaintAt = c.clock }\n",
+		"sender.complaint, sender.advanceComplaint = ballot{}, ballot{}\n", "sender.complaintAt = c.clock\n",
 		"internal/consensus/pbft", "ComplaintsAtDifferentTimes",
 	},
 	{
 		"the complaint of a dead member still counts", "internal/consensus/pbft/viewchange.go",
-		"c.clock-p.complaintAt < 3*c.config.StatusInterval && ", "",
+		"c.clock-complaintAt < 3*c.config.StatusInterval && ", "",
 		"internal/consensus/pbft", "ComplaintsAtDifferentTimes",
 	},
 	{
