@@ -31,8 +31,8 @@ const (
 	replyLifetime = time.Second
 	// The hosts that enrol within headLifetime get one head, and so need the same consistency proof.
 	headLifetime = 200 * time.Millisecond
-	// headPollInterval separates the calls for a head while the mirror is not fresh.
-	headPollInterval = time.Second
+	// headPollTimeout bounds each call for a head while the mirror is not fresh.
+	headPollTimeout = time.Second
 )
 
 // A readCache serves the reads that need a replica. Equal calls share one fetch and its reply.
@@ -188,13 +188,20 @@ func (c *Core) getHead() *schema.Head {
 	return c.head
 }
 
-// pollHead asks one replica after another for its head while the mirror has no fresh one, as at a start.
+// pollHead asks one replica after another for its head while the mirror has no fresh one, as at a start. After a cold restart
+// no host can sign a request before that has succeeded, so it polls as often as the served head may change.
 func (c *Core) pollHead(rank int) {
-	scope := c.host.Lifetime.WithTimeout(headPollInterval)
-	scope.OnCancel(func() { c.host.Lifetime.After(0, func() { c.pollHead(rank + 1) }) })
-	if c.getHead(); c.names.Status().TTL == 0 {
-		c.host.Reader.FetchHead(scope, rank%(c.host.Trust.GetChain().Latest().MaxFaulty()+1), func(error) {}) // The next poll repeats it.
+	schedulePoll := func() { c.host.Lifetime.After(headLifetime, func() { c.pollHead(rank + 1) }) }
+	c.getHead()
+	if c.names.Status().TTL > 0 {
+		schedulePoll()
+		return
 	}
+	scope := c.host.Lifetime.WithTimeout(headPollTimeout)
+	c.host.Reader.FetchHead(scope, rank%(c.host.Trust.GetChain().Latest().MaxFaulty()+1), func(error) { // The next poll repeats it.
+		scope.Close()
+		schedulePoll()
+	})
 }
 
 // buildChainReply needs no enrolment, as at a replica.

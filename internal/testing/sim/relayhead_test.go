@@ -83,3 +83,28 @@ func TestColdStartMakesNoHostDialAReplica(t *testing.T) {
 		}
 	}
 }
+
+// No host can sign a request before its relay has a recent head, and a large mirror takes seconds to supply one.
+func TestRelayLearnsTheFirstHeadAfterAnOutagePromptly(t *testing.T) {
+	const maxDelay = 500 * time.Millisecond
+	cluster, workload := bootWithRelays(t, 0)
+	require(t, workload.Drain(time.Minute))
+	workload.Crash()
+	relay := cluster.Relays[0]
+	for outage := 5 * time.Second; outage < 6*time.Second; outage += 250 * time.Millisecond {
+		crashAll(cluster.Replicas...)
+		relay.Crash()
+		cluster.ClockOffset += 7 * time.Hour
+		restartTime := relay.Client.WallTime()
+		startAll(cluster.Replicas[:4]...)
+		relay.Start()
+		relay.Client.DropsReply = isMessage[*protocol.SyncReply]
+		require(t, cluster.RunFor(outage))
+		startAll(cluster.Replicas[4:]...)
+		isNew := func(head *schema.Head) bool { return head != nil && head.Seal.Time.Time().After(restartTime) }
+		require(t, cluster.RunUntil(time.Minute, "a replica has a new head", func() bool {
+			return isNew(cluster.Replicas[0].Node.BuildChainReply(new(protocol.GetChain)).Head)
+		}))
+		require(t, cluster.RunUntil(maxDelay, "the relay has a new head", func() bool { return isNew(relay.Client.Trust.GetHead()) }))
+	}
+}
