@@ -273,7 +273,9 @@ func (s *shard) dispatchEvents() {
 		}
 		s.events, s.result.DispatchedAt = s.events[1:], s.getElapsed()
 		isLastOfHost := len(s.events) == 0 || s.instances[s.events[0].instance].host != s.instances[next.instance].host
-		if s.handleEvent(next, isLastOfHost); count >= eventsPerTurn && isLastOfHost {
+		s.handleEvent(next, isLastOfHost)
+		// After an outage real hosts start together. A turn of a loaded loop is so long that the last would start after its mark.
+		if count >= eventsPerTurn && isLastOfHost && s.phase.Kind != restartPhase {
 			s.loop.Post(s.dispatchEvents)
 			return
 		}
