@@ -15,6 +15,9 @@ type coordinator struct {
 	peers    map[schema.MemberID]*peer
 	sessions map[uint64]*session // those that await a response
 	lanes    [LaneCount]*coordinatorLane
+	// backlogCount targets await calls with isBacklog. It was busyTargetCount or more within quotaBurst before backlogUntil.
+	backlogCount int
+	backlogUntil time.Duration
 	// ownProgress has the sizes of this replica's log in the last sessionTimeout, oldest first.
 	ownProgress []progressRecord
 }
@@ -30,6 +33,7 @@ type task struct {
 // A call is one invocation of Sign.
 type call struct {
 	lane         *coordinatorLane
+	isBacklog    bool // it has requested BulkLane, and has not overflowed into it
 	done         func(Target, schema.Signature, error)
 	tasks        []*task
 	pendingCount int
@@ -54,7 +58,7 @@ func newCoordinator(issuer *Issuer) *coordinator {
 // a target share one signature. After timeout, done gets ErrTimeout.
 func (i *Issuer) Sign(targets []Target, lane Lane, timeout time.Duration, done func(Target, schema.Signature, error)) {
 	c := i.coordinator
-	call := &call{lane: c.selectLane(lane, len(targets)), done: done}
+	call := &call{lane: c.selectLane(lane, len(targets)), isBacklog: lane == BulkLane, done: done}
 	newCount := 0
 	for _, target := range targets {
 		if signature, found := c.cache.get(target); found {
@@ -70,8 +74,11 @@ func (i *Issuer) Sign(targets []Target, lane Lane, timeout time.Duration, done f
 			done(target, schema.Signature{}, err)
 		}
 	}
-	if call.lane.laneID != lane {
-		c.chargeOverflow(newCount)
+	if lane == InteractiveLane {
+		c.chargeDemand(call.lane.laneID, newCount)
+	}
+	if c.backlogCount >= busyTargetCount {
+		c.backlogUntil = i.config.Scheduler.Now() + quotaBurst
 	}
 	if call.pendingCount > 0 {
 		i.config.Scheduler.After(timeout, func() { c.expireCall(call) })
@@ -97,6 +104,9 @@ func (c *coordinator) addWaiter(target Target, call *call) error {
 	call.tasks = append(call.tasks, pending)
 	call.pendingCount++
 	lane.waiterCount++
+	if call.isBacklog {
+		c.backlogCount++
+	}
 	if isNew || lane.laneID > pending.lane {
 		pending.lane = lane.laneID
 		lane.enqueueTask(pending)
@@ -141,6 +151,9 @@ func (c *coordinator) notifyWaiter(waiter *call, target Target, signature schema
 		c.stats.Failures++
 	}
 	waiter.lane.waiterCount--
+	if waiter.isBacklog {
+		c.backlogCount--
+	}
 	done := waiter.done
 	waiter.pendingCount--
 	if waiter.pendingCount == 0 {

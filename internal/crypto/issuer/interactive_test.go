@@ -141,3 +141,36 @@ func TestTaskOutlivesTheCallThatChoseItsLane(t *testing.T) {
 	c.intercept = nil
 	c.waitForSignatures()
 }
+
+// A fleet of small hosts requests both lanes in a burst, because an account's last requests look like those of a quiet host.
+func TestInteractiveLaneTakesAQuarterOfItsQuotaBesideABacklog(t *testing.T) {
+	t.Parallel()
+	const interval = 20 * time.Millisecond
+	c, interactiveCount := newTestCluster(t, 0), 0
+	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
+		if request, isRequest := message.(*SignRequest); isRequest && request.Lane == InteractiveLane {
+			interactiveCount += len(request.Targets)
+		}
+		return 0
+	}
+	// The quota is 40 targets in each interval.
+	for _, step := range []struct{ intervalCount, callSize, backlogSize, minCount, maxCount int }{
+		{10, 9, 70, 0, 10 * 9}, // the pools grow
+		{30, 9, 70, 30 * 9, 30 * 9},
+		{20, 30, 70, 0, 20 * 30},
+		{30, 30, 70, 0, 30},
+		{150, 30, 0, 1, 150 * 30},
+		{10, 30, 0, 10 * 30, 10 * 30},
+	} {
+		interactiveCount = 0
+		for range step.intervalCount {
+			c.signTargets(1, BulkLane, c.createTargets(step.backlogSize)...)
+			c.signTargets(1, InteractiveLane, c.createTargets(step.callSize)...)
+			c.clock.RunFor(interval)
+		}
+		c.waitForSignatures()
+		if count := interactiveCount / 4; count < step.minCount || count > step.maxCount {
+			t.Errorf("%d targets of step %+v were interactive", count, step)
+		}
+	}
+}

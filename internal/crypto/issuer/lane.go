@@ -44,8 +44,8 @@ type laneLimits struct {
 	// maxNonceBlocks, a power of two, covers a full pool at a signer, and the requests in transit.
 	maxNonceBlocks int
 	// maxJobs bounds the concurrent nonce jobs at a signer, and its concurrent signing jobs, each of
-	// which counts once per smallBatchSize targets.
-	maxJobs int
+	// which counts once per jobSize targets. So many take about a millisecond.
+	maxJobs, jobSize int
 	// nonceCost and shareCost are what a signer charges to the coordinator's quota, which time refills.
 	// In the bulk lane the two rounds refund a nonce, so the quota bounds only the nonces that stay unused.
 	nonceCost, shareCost time.Duration
@@ -56,16 +56,16 @@ const interactiveWindow = 1024
 
 var limitsByLane = [LaneCount]laneLimits{
 	BulkLane: {
-		class: sched.Bulk, maxWaiters: 1 << 18, window: 4096, minPoolSize: 8, maxPoolSize: 2048,
-		maxNonceBlocks: 1024, maxJobs: 6, nonceCost: 400 * time.Microsecond, shareCost: -200 * time.Microsecond,
+		class: sched.Bulk, maxWaiters: 1 << 18, window: 8192, minPoolSize: 8, maxPoolSize: 4096,
+		maxNonceBlocks: 1024, maxJobs: 6, jobSize: MaxBatchSize, nonceCost: 200 * time.Microsecond, shareCost: -100 * time.Microsecond,
 	},
 	InteractiveLane: {
 		class: sched.Urgent, maxWaiters: interactiveWindow - 1, window: interactiveWindow, minPoolSize: 8, maxPoolSize: interactiveWindow,
-		maxNonceBlocks: 2 * interactiveWindow, maxJobs: 2, nonceCost: 250 * time.Microsecond, shareCost: 250 * time.Microsecond,
+		maxNonceBlocks: 2 * interactiveWindow, maxJobs: 2, jobSize: smallBatchSize, nonceCost: 250 * time.Microsecond, shareCost: 250 * time.Microsecond,
 	},
 	UrgentLane: {
 		class: sched.Urgent, maxWaiters: 1 << 10, window: 32, minPoolSize: 4, maxPoolSize: 64,
-		maxNonceBlocks: 128, maxJobs: 1, nonceCost: time.Millisecond, shareCost: time.Millisecond,
+		maxNonceBlocks: 128, maxJobs: 1, jobSize: smallBatchSize, nonceCost: time.Millisecond, shareCost: time.Millisecond,
 	},
 }
 
@@ -88,9 +88,21 @@ func (c *coordinator) selectLane(requested Lane, targetCount int) *coordinatorLa
 	return l
 }
 
-// chargeOverflow counts targets that selectLane has moved to the bulk lane against the interactive quota too. A sustained
-// overload so closes that lane, which would otherwise sign a random part of it at five times the cost. See journal/vector-code.md.
-func (c *coordinator) chargeOverflow(targetCount int) {
+// backlogCostFactor is how many times a target counts against the interactive quota beside a backlog. A target of that lane
+// takes five times the processor time of one in the bulk lane, and the backlog then waits for it.
+const backlogCostFactor = 4
+
+// chargeDemand charges the interactive quota for targetCount new targets that have requested that lane, beyond what their
+// session does. A sustained overload so closes the lane, which would otherwise sign a random part of it. See journal/signing-in-a-burst.md.
+func (c *coordinator) chargeDemand(selected Lane, targetCount int) {
 	l, now := c.lanes[InteractiveLane], c.config.Scheduler.Now()
-	l.quota.chargeCost(now, min(time.Duration(targetCount)*(l.nonceCost+l.shareCost), max(quotaBurst-l.quota.getDebt(now), 0)))
+	factor := 1
+	if now < c.backlogUntil {
+		factor = backlogCostFactor
+	}
+	if selected == InteractiveLane {
+		factor--
+	}
+	cost := time.Duration(factor*targetCount) * (l.nonceCost + l.shareCost)
+	l.quota.chargeCost(now, min(cost, max(quotaBurst-l.quota.getDebt(now), 0)))
 }

@@ -21,8 +21,9 @@ const (
 	penaltyResetInterval = time.Minute
 	// unknownRoundTrip is assumed for a member that has not responded yet.
 	unknownRoundTrip = 50 * time.Millisecond
-	// targetLatency is the delay expected for each target that a member has yet to answer.
-	targetLatency = 100 * time.Microsecond
+	// targetLatency is the delay expected for each target that a member has yet to answer. A full window of
+	// them must cost less than refusalPenalty.
+	targetLatency = 50 * time.Microsecond
 	// distrustDuration is how long a member that provably lied is the last choice.
 	distrustDuration = 10 * time.Minute
 	// lastChoiceCost exceeds every latency estimate.

@@ -187,13 +187,25 @@ func (s *signer) startJobs(lane *signerLane) {
 		s.startSigningJob(lane, job.signingJob)
 	}
 	for !lane.closed && lane.owedNonces > 0 && lane.nonceJobs < lane.maxJobs {
-		count := min(lane.owedNonces, MaxCommitmentCount)
-		if !s.spendQuota(lane, count, lane.nonceCost) {
+		count := s.takeOwedNonces(lane)
+		if count == 0 {
 			return
 		}
-		lane.owedNonces -= count
 		s.startNonceJob(lane, count)
 	}
+}
+
+// takeOwedNonces returns the number of nonces for the next job, which is as many blocks as jobSize and the quota allow.
+func (s *signer) takeOwedNonces(lane *signerLane) (count int) {
+	for lane.owedNonces > 0 && count < lane.jobSize {
+		blockSize := min(lane.owedNonces, MaxCommitmentCount)
+		if !s.spendQuota(lane, blockSize, lane.nonceCost) {
+			break
+		}
+		lane.owedNonces -= blockSize
+		count += blockSize
+	}
+	return count
 }
 
 // spendQuota reports whether the lane may process itemCount items now. If not, it arranges a retry.
@@ -216,7 +228,7 @@ func (s *signer) spendQuota(lane *signerLane, itemCount int, itemCost time.Durat
 
 func (s *signer) startSigningJob(lane *signerLane, job *signingJob) {
 	job.keys, job.secrets = s.sharing.keys, s.sharing.shares
-	weight := (len(job.request.Targets) + smallBatchSize - 1) / smallBatchSize
+	weight := (len(job.request.Targets) + lane.jobSize - 1) / lane.jobSize
 	lane.signingJobs += weight
 	var rejected []*targetError
 	var err error
@@ -238,32 +250,48 @@ func (s *signer) startSigningJob(lane *signerLane, job *signingJob) {
 	})
 }
 
+// A generatedBlock is one part of a nonce job.
+type generatedBlock struct {
+	entropy  [32]byte
+	nonces   frost.NonceBlock
+	response *CommitmentResponse
+}
+
+// generateNonces runs off the loop, and erases the entropy.
+func (b *generatedBlock) generateNonces(share *frost.SecretShare, count int) {
+	if b.response.Lane.IsCommitReveal() {
+		b.nonces, b.response.NonceHashes = frost.GenerateHashedNonces(share, &b.entropy, count)
+	} else {
+		b.nonces, b.response.Commitments = frost.GenerateNonces(share, &b.entropy, count)
+	}
+	clear(b.entropy[:])
+}
+
 func (s *signer) startNonceJob(lane *signerLane, count int) {
-	var entropy [32]byte
-	_, err := io.ReadFull(s.config.Random, entropy[:])
-	if err != nil {
-		return // without entropy this replica must not sign; coordinators choose other signers
+	blocks := make([]generatedBlock, (count+MaxCommitmentCount-1)/MaxCommitmentCount)
+	for i := range blocks {
+		blocks[i].response = &CommitmentResponse{Sharing: s.sharing.id, Lane: lane.laneID}
+		if _, err := io.ReadFull(s.config.Random, blocks[i].entropy[:]); err != nil {
+			return // without entropy this replica must not sign; coordinators choose other signers
+		}
 	}
 	share := s.sharing.shares[0]
 	lane.nonceJobs++
-	var block frost.NonceBlock
-	response := &CommitmentResponse{Sharing: s.sharing.id, Lane: lane.laneID}
 	s.config.Scheduler.Go(lane.class, func() {
-		if response.Lane.IsCommitReveal() {
-			block, response.NonceHashes = frost.GenerateHashedNonces(&share, &entropy, count)
-		} else {
-			block, response.Commitments = frost.GenerateNonces(&share, &entropy, count)
+		for i := range blocks {
+			blocks[i].generateNonces(&share, min(count-i*MaxCommitmentCount, MaxCommitmentCount))
 		}
 		share = frost.SecretShare{}
-		clear(entropy[:])
 	}, func() {
-		defer func() { block = frost.NonceBlock{} }()
+		defer clear(blocks)
 		lane.nonceJobs--
 		if lane.closed {
 			return
 		}
-		response.BlockID = lane.nonces.addBlock(&block)
-		s.sendMessage(lane.coordinator, lane.laneID, response)
+		for i := range blocks {
+			blocks[i].response.BlockID = lane.nonces.addBlock(&blocks[i].nonces)
+			s.sendMessage(lane.coordinator, lane.laneID, blocks[i].response)
+		}
 		s.startJobs(lane)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -39,4 +40,32 @@ func TestTwoFaultySignersCostABacklogOneTimeoutAndOneWindowOfNonces(t *testing.T
 			}
 		})
 	}
+}
+
+// A handOffScheduler delays the completion of each job, as a busy event loop does. Jobs run in parallel.
+type handOffScheduler struct {
+	*sched.Virtual
+	delay time.Duration
+}
+
+func (s handOffScheduler) Go(class sched.Class, work, done func()) {
+	s.After(s.delay, func() { s.Virtual.Go(class, work, done) })
+}
+
+func TestBacklogDoesNotWaitForOneHandOffAfterTheOther(t *testing.T) {
+	t.Parallel()
+	const handOffDelay, sessionCount = 20 * time.Millisecond, 24
+	c := newTestCluster(t, 0)
+	for _, id := range allMembers {
+		c.nodes[id].config.Scheduler = handOffScheduler{c.clock, handOffDelay}
+	}
+	c.nodes[1].SetPeerConnected(2, false)
+	c.nodes[1].SetPeerConnected(4, false)
+	c.signTargets(1, BulkLane, c.createTargets(sessionCount*MaxBatchSize)...)
+	c.waitForSignatures()
+	// A signer has two jobs for each session.
+	if latency, expected := c.getLatency(100), sessionCount*handOffDelay; latency > expected {
+		t.Errorf("the backlog took %v, expected at most %v, which is half of a signer's hand-offs", latency, expected)
+	}
+	t.Log(c.getLatency(100))
 }
