@@ -98,7 +98,7 @@ func (t *transaction) loadOwnIncarnation(author *host, id schema.IncarnationID) 
 	record := t.cache.incarnationsByID[id]
 	if record == nil {
 		if record = t.followReference(makeIncarnationIDKey(id)); record != nil {
-			t.cache.incarnationsByID[id], t.cache.incarnationsByIndex[record.Index] = record, record
+			t.cache.addIncarnation(record)
 		}
 	}
 	if record != nil && record.HostKey == author.Key {

@@ -24,10 +24,10 @@ type indexes struct {
 	// supersedingEnd exceeds the index of every entry that checkNotCancelled can find. It is 0 until its first use.
 	supersedingEnd int64
 	// owned has the keys of the instances of each host.
-	owned     map[string]keyList
+	owned     map[nameDigest]keyList
 	ownedKeys keyStore
 
-	recordCache
+	*recordCache
 	services serviceIndex
 	// prefetchKeys is the buffer of prefetchRecords.
 	prefetchKeys [3 * prefetchCount]trie.Key
@@ -45,8 +45,8 @@ type ownershipChange struct {
 
 func newIndexes() *indexes {
 	return &indexes{
-		owned: map[string]keyList{}, recordCache: makeRecordCache(),
-		services: serviceIndex{byDigest: map[serviceDigest]indexedService{}},
+		owned: map[nameDigest]keyList{}, recordCache: newRecordCache(),
+		services: serviceIndex{byDigest: map[nameDigest]indexedService{}},
 	}
 }
 
@@ -107,17 +107,20 @@ func (x *indexes) removeOwnership(host string, instance trie.Key) {
 }
 
 func (x *indexes) changeOwnership(change ownershipChange) {
-	list := x.owned[change.host]
+	digest := hashName(change.host)
+	list := x.owned[digest]
 	if x.ownedKeys.update(&list, &change.instance, change.isRemoval); list.head == 0 {
-		delete(x.owned, change.host)
+		delete(x.owned, digest)
 	} else {
-		x.owned[change.host] = list
+		x.owned[digest] = list
 	}
 	x.ownershipChanges = append(x.ownershipChanges, change)
 }
 
 // listOwned returns the keys of the instances of host in order.
-func (x *indexes) listOwned(host string) []trie.Key { return x.ownedKeys.listKeys(x.owned[host]) }
+func (x *indexes) listOwned(host string) []trie.Key {
+	return x.ownedKeys.listKeys(x.owned[hashName(host)])
+}
 
 // commit ends a transaction, whose changes then stay.
 func (x *indexes) commit() {

@@ -244,8 +244,10 @@ func (c *invariantChecker) checkPublication() {
 
 func (c *invariantChecker) checkIndexes(actual *indexes) {
 	c.require(len(actual.owned) == len(c.indexes.owned), "the index has the instances of %d hosts, expected %d", len(actual.owned), len(c.indexes.owned))
-	for name := range c.indexes.owned {
-		c.require(slices.Equal(actual.listOwned(name), c.indexes.listOwned(name)), "the indexed instances of host %s differ from its leases", name)
+	for digest, list := range c.indexes.owned {
+		keys := c.indexes.ownedKeys.listKeys(list)
+		first, _ := loadRecord[instance](c.view.records, keys[0])
+		c.require(slices.Equal(actual.ownedKeys.listKeys(actual.owned[digest]), keys), "the indexed instances of host %s differ from its leases", first.Host)
 	}
 	isSameService := func(a, b indexedService) bool {
 		return a.counts == b.counts && slices.Equal(actual.services.keys.listKeys(a.keys), c.indexes.services.keys.listKeys(b.keys))
@@ -273,7 +275,7 @@ func (c *invariantChecker) checkIndexes(actual *indexes) {
 	}
 }
 
-func (c *invariantChecker) checkCaches(cache recordCache) {
+func (c *invariantChecker) checkCaches(cache *recordCache) {
 	for key, record := range cache.authors {
 		c.require(record.Key == key && !record.Revoked && c.isStored(record.recordKey, record), "the cached host %s differs from its record", record.Name)
 	}

@@ -29,7 +29,7 @@ func (r *Reader) PreviewPolicy(author schema.PublicKey, operations []schema.Oper
 		return nil, err
 	}
 	base := &View{seal: schema.Seal{StateVersion: current.Parameters.StateVersion}, cluster: current}
-	t := newTransaction(base, nil, makeRecordCache(), records)
+	t := newTransaction(base, nil, newRecordCache(), records)
 	discardedIndexes := newIndexes()
 	refusals := make([]*schema.Refusal, len(operations))
 	for index, operation := range operations {

@@ -41,14 +41,14 @@ type indexedService struct {
 	keys keyList
 }
 
-// A serviceDigest stands for a name in a map without pointers, which Go's collector does not scan. Its seeds are
+// A nameDigest stands for a name in a map without pointers, which Go's collector does not scan. Its seeds are
 // secret, so two of n names collide with a probability of n^2 / 2^129.
-type serviceDigest [2]uint64
+type nameDigest [2]uint64
 
-var serviceSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+var nameSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func hashService(name string) serviceDigest {
-	return serviceDigest{maphash.String(serviceSeeds[0], name), maphash.String(serviceSeeds[1], name)}
+func hashName(name string) nameDigest {
+	return nameDigest{maphash.String(nameSeeds[0], name), maphash.String(nameSeeds[1], name)}
 }
 
 // A serviceChange sets the counts of a service. If their total changes, the instance gains or loses its endpoint.
@@ -61,7 +61,7 @@ type serviceChange struct {
 // A serviceIndex is the part of the indexes that describes each service with an endpoint. An alias
 // is indexed as a service whose name has schema.AliasPrefix.
 type serviceIndex struct {
-	byDigest      map[serviceDigest]indexedService
+	byDigest      map[nameDigest]indexedService
 	keys          keyStore
 	endpointCount int
 	// changes, applied in reverse, undo the current transaction.
@@ -70,7 +70,7 @@ type serviceIndex struct {
 	isChanging bool
 }
 
-func (x *serviceIndex) getService(name string) indexedService { return x.byDigest[hashService(name)] }
+func (x *serviceIndex) getService(name string) indexedService { return x.byDigest[hashName(name)] }
 
 // addRestored indexes a record of a restored state.
 func (x *serviceIndex) addRestored(key trie.Key, record *instance) {
@@ -102,9 +102,9 @@ func (x *serviceIndex) applyChange(service indexedService, change *serviceChange
 		x.endpointCount += gain
 	}
 	if service.counts = change.counts; service.keys.head == 0 {
-		delete(x.byDigest, hashService(change.service))
+		delete(x.byDigest, hashName(change.service))
 	} else {
-		x.byDigest[hashService(change.service)] = service
+		x.byDigest[hashName(change.service)] = service
 	}
 }
 
@@ -127,7 +127,7 @@ func (x *serviceIndex) listNames(records recordSource, isSelected func(*endpoint
 	for digest, service := range x.byDigest {
 		if isSelected(&service.counts) {
 			record, _ := loadRecord[instance](records, x.keys.listKeys(service.keys)[0])
-			names = append(names, slices.DeleteFunc(listChangedNames(new(instance), record), func(name string) bool { return hashService(name) != digest })...)
+			names = append(names, slices.DeleteFunc(listChangedNames(new(instance), record), func(name string) bool { return hashName(name) != digest })...)
 		}
 	}
 	return names

@@ -26,7 +26,7 @@ type transaction struct {
 	rules *Rules
 	// indexes is nil in a dry run, which applies no effect.
 	indexes *indexes
-	cache   recordCache
+	cache   *recordCache
 	// seal has the batch's epoch, slot, time and age from the start.
 	seal     schema.Seal
 	records  recordStore
@@ -90,7 +90,7 @@ type recordStore interface {
 	PrefetchValues(keys []trie.Key)
 }
 
-func newTransaction(base *View, indexes *indexes, cache recordCache, records recordStore) *transaction {
+func newTransaction(base *View, indexes *indexes, cache *recordCache, records recordStore) *transaction {
 	return &transaction{
 		base: base, rules: base.Rules(), indexes: indexes, cache: cache, seal: base.seal,
 		records: records, cluster: base.cluster, ceremony: base.ceremony, publication: base.publication,

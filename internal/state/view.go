@@ -63,7 +63,7 @@ func (v *View) Check(request *VerifiedRequest) *schema.Refusal { return v.NewChe
 
 // NewChecker returns Check for one goroutine, which decodes each host and group only once.
 func (v *View) NewChecker() func(*VerifiedRequest) *schema.Refusal {
-	t := newTransaction(v, nil, makeRecordCache(), newOverlay(v.records))
+	t := newTransaction(v, nil, newRecordCache(), newOverlay(v.records))
 	return func(request *VerifiedRequest) *schema.Refusal {
 		t.costlyRefusalCounts = nil // a plan changes nothing else
 		_, outcome := t.planRequest(request)

@@ -59,8 +59,8 @@ func verifyEach(items []Item, equations []equation) (invalid []int) {
 // An equation is 8·(R + k·A - S·B) = 0 for the item at index, times a random weight.
 type equation struct {
 	index                         int
-	commitment                    curve.Point
-	key                           *curve.Point
+	publicKey                     [32]byte
+	commitment, key               curve.Point
 	weight, keyScalar, baseScalar edwards25519.Scalar
 }
 
@@ -73,7 +73,7 @@ func buildEquations(items []Item) (equations []equation, undecodable []int) {
 	for i, weight := range curve.DeriveWeights(seed[:], len(items)) {
 		item := &items[i]
 		key, keyErr := decodeKey(item.PublicKey)
-		e := equation{index: i, key: key, weight: weight}
+		e := equation{index: i, publicKey: item.PublicKey, key: key, weight: weight}
 		_, responseErr := e.baseScalar.SetCanonicalBytes(item.Signature[32:])
 		commitmentErr := e.commitment.SetBytes([32]byte(item.Signature[:]))
 		if keyErr != nil || responseErr != nil || commitmentErr != nil {
@@ -91,21 +91,25 @@ func buildEquations(items []Item) (equations []equation, undecodable []int) {
 }
 
 // sumEquations returns the sum of the left sides, which is the identity if every equation holds.
-// The equations of one cached key share its term.
+// The equations of one key share its term.
 func sumEquations(equations []equation) curve.Point {
-	keyScalars := make(map[*curve.Point]edwards25519.Scalar, len(equations))
+	type keyTerm struct {
+		scalar edwards25519.Scalar
+		point  *curve.Point
+	}
+	keyTerms := make(map[[32]byte]keyTerm, len(equations))
 	var sum curve.Combination
 	sum.Grow(2*len(equations) + 1)
 	var baseScalar edwards25519.Scalar
 	for i := range equations {
 		e := &equations[i]
 		sum.AddTerm(&e.weight, &e.commitment)
-		keyScalar := keyScalars[e.key]
-		keyScalars[e.key] = *keyScalar.Add(&keyScalar, &e.keyScalar)
+		keyScalar := keyTerms[e.publicKey].scalar
+		keyTerms[e.publicKey] = keyTerm{*keyScalar.Add(&keyScalar, &e.keyScalar), &e.key}
 		baseScalar.Subtract(&baseScalar, &e.baseScalar)
 	}
-	for key, scalar := range keyScalars { // the order does not affect the sum
-		sum.AddTerm(&scalar, key)
+	for _, term := range keyTerms { // the order does not affect the sum
+		sum.AddTerm(&term.scalar, term.point)
 	}
 	sum.AddBaseTerm(&baseScalar)
 	total := sum.Evaluate()

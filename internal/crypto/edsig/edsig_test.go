@@ -102,7 +102,7 @@ func TestKeyCacheDistinguishesKeysWithOneIndex(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := curve.Normalize([]curve.Point{*point})[0].Bytes(); actual != expected {
+		if actual := curve.Normalize([]curve.Point{point})[0].Bytes(); actual != expected {
 			t.Errorf("decodeKey returns %x, expected %x", actual, expected)
 		}
 	}
