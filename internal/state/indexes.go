@@ -30,7 +30,7 @@ type indexes struct {
 	*recordCache
 	services serviceIndex
 	// prefetchKeys is the buffer of prefetchRecords.
-	prefetchKeys [3 * prefetchCount]trie.Key
+	prefetchKeys [maxKeysPerRequest * prefetchCount]trie.Key
 
 	// These are the changes of the current transaction, in order.
 	popped           []timer

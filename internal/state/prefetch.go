@@ -2,14 +2,20 @@ package state
 
 import (
 	"runtime"
-	"slices"
 
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
-// prefetchCount requests have their records loaded together.
-const prefetchCount = 32
+// prefetchCount requests have their records loaded together, and each has up to maxKeysPerRequest.
+const prefetchCount, maxKeysPerRequest = 32, 6
+
+// A prefetchSource is a trie.Trie or a recordStore.
+type prefetchSource interface {
+	recordSource
+	PrefetchValues(keys []trie.Key)
+}
 
 // prefetchRecords loads what the requests of hosts will read into the processor's cache. It has no
 // other effect. Each loop is short, so that its misses overlap. See journal/audit-replay-pipeline.md.
@@ -37,10 +43,8 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	indexes.services.isChanging = false
 	for i := range requests {
 		if request := requests[i].Request; request != nil {
-			if o, isIssue := request.Operation.(*schema.Issue); isIssue && o.Incarnation != 0 {
-				if cached := indexes.incarnationsByID[o.Incarnation]; cached != nil {
-					loaded |= cached.HostKey[0] | byte(indexes.incarnationsByIndex[cached.Index].Status)
-				}
+			if cached := indexes.incarnationsByID[getIncarnationID(request.Operation)]; cached != nil {
+				loaded |= cached.HostKey[0] | byte(indexes.incarnationsByIndex[cached.Index].Status)
 			}
 		}
 	}
@@ -51,34 +55,92 @@ func prefetchRecords(records recordStore, indexes *indexes, requests []VerifiedR
 	}
 	runtime.KeepAlive(loaded)
 
-	keys := indexes.prefetchKeys[:0]
+	prefetchStoredRecords(records, indexes.recordCache, indexes.supersedingEnd, requests, indexes.prefetchKeys[:])
+}
+
+// prefetchStoredRecords is the part of prefetchRecords that reads records, which a dry run needs too. A request whose author has
+// seen a log of supersedingEnd entries skips checkNotCancelled. It overwrites the buffer keys.
+func prefetchStoredRecords(records prefetchSource, cache *recordCache, supersedingEnd int64, requests []VerifiedRequest, keys []trie.Key) {
+	// These are the keys of the records that name an uncached host or incarnation.
+	principalKeys, referenceKeys := make([]trie.Key, 0, prefetchCount), make([]trie.Key, 0, prefetchCount)
+	keys = keys[:0]
+	var previous *schema.Request
 	for i := range requests {
-		if name := getTargetName(&requests[i]); name != nil {
-			keys = append(keys, requests[i].getTargetKey(name), makeRequestKey(&requests[i]))
-			if _, isRelease := requests[i].Operation.(*schema.Release); isRelease && authors[i] != nil {
-				keys = append(keys, makePageKey(authors[i].recordKey, openPageFlag))
+		request := &requests[i]
+		if request.Request == nil {
+			continue
+		}
+		author := cache.authors[request.Author]
+		if name := getTargetName(request); name != nil {
+			keys = append(keys, request.getTargetKey(name), makeRequestKey(request))
+		}
+		switch o := request.Operation.(type) {
+		case *schema.Release:
+			if author != nil {
+				keys = append(keys, makePageKey(author.recordKey, openPageFlag))
 			}
-		} else if requests[i].Request != nil {
-			if o, isEnroll := requests[i].Operation.(*schema.Enroll); isEnroll {
-				keys = append(keys, kindPrincipal.hashKey(o.HostKey[:]), kindHost.nameKey(o.Host))
-			}
+		case *schema.Enroll:
+			keys = append(keys, kindPrincipal.hashKey(o.HostKey[:]), kindHost.nameKey(o.Host))
+			continue
+		case *schema.OpenIncarnation:
+			referenceKeys = append(referenceKeys, registry.MakeProcessKey(request.Author, o.Process))
+		}
+		if previous != nil && previous.Author == request.Author { // The requests of one host are mostly adjacent.
+			continue
+		}
+		previous = request.Request
+		if author == nil {
+			principalKeys = append(principalKeys, kindPrincipal.hashKey(request.Author[:]))
+		}
+		if id := getIncarnationID(request.Operation); id != 0 && cache.incarnationsByID[id] == nil {
+			referenceKeys = append(referenceKeys, makeIncarnationIDKey(id))
+		}
+		if schema.SequenceLogSize(request.Sequence) < supersedingEnd {
+			keys = append(keys, kindKeyActivity.hashKey(request.Author[:]))
+		}
+	}
+	keys = append(append(keys, principalKeys...), referenceKeys...)
+	records.PrefetchValues(keys)
+
+	keys = keys[:0]
+	for _, key := range principalKeys {
+		if author, _ := loadRecord[principal](records, key); author.Role == roleHost {
+			keys = append(keys, kindHost.nameKey(author.Name))
+		}
+	}
+	for _, key := range referenceKeys {
+		if reference, found := loadRecord[registry.Reference](records, key); found {
+			keys = append(keys, registry.MakeIncarnationKey(reference.Index))
 		}
 	}
 	records.PrefetchValues(keys)
 }
 
-// PrefetchInstances loads the records that operations are about into the processor's cache. An operation may be nil.
-func (v *View) PrefetchInstances(operations []schema.Operation) {
-	records := trie.Reader{Trie: v.records}
-	for group := range slices.Chunk(operations, prefetchCount) {
-		keys := make([]trie.Key, 0, prefetchCount)
-		for _, operation := range group {
-			if name := schema.GetTargetName(operation); name != nil {
-				keys = append(keys, makeInstanceKey(*name))
-			}
-		}
-		records.PrefetchValues(keys)
+// getIncarnationID returns the incarnation that a request about an instance names, or 0.
+func getIncarnationID(operation schema.Operation) schema.IncarnationID {
+	switch o := operation.(type) {
+	case *schema.Issue:
+		return o.Incarnation
+	case *schema.Register:
+		return o.Incarnation
+	case *schema.Deregister:
+		return o.Incarnation
+	case *schema.Release:
+		return o.Incarnation
+	default:
+		return 0
 	}
+}
+
+// PrefetchInstances loads the records that operations are about into the processor's cache.
+func (v *View) PrefetchInstances(operations []schema.Operation) {
+	keys := make([]trie.Key, 0, len(operations))
+	for _, operation := range operations {
+		if name := schema.GetTargetName(operation); name != nil {
+			keys = append(keys, makeInstanceKey(*name))
+		}
+	}
+	v.records.PrefetchValues(keys)
 }
 
 // prefetchRequests loads the parts of requests that their entries hold. Another core has decoded them.

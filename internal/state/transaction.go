@@ -103,7 +103,7 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	t.names = slices.Grow(t.names, len(requests))
 	t.beginSlot(proposer, time)
 	for i := range requests {
-		if i%prefetchCount == 0 && len(requests)-i >= prefetchCount/2 {
+		if i%prefetchCount == 0 && len(requests) >= prefetchCount/2 {
 			prefetchRecords(t.records, t.indexes, requests[i:min(i+prefetchCount, len(requests))])
 		}
 		t.executeRequest(&requests[i], &t.outcomes[i])

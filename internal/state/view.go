@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
@@ -59,16 +60,32 @@ func (v *View) Names() trie.Trie { return v.names }
 // Check returns the refusal that request would get as the next entry at the seal's time and age.
 // It returns nil for a request that would be accepted or that FindRequest finds. Only execution
 // checks that an operator's scope covers each lease of a host that it revokes.
-func (v *View) Check(request *VerifiedRequest) *schema.Refusal { return v.NewChecker()(request) }
+func (v *View) Check(request *VerifiedRequest) *schema.Refusal {
+	return v.newDryRun().checkRequest(request)
+}
 
-// NewChecker returns Check for one goroutine, which decodes each host and group only once.
-func (v *View) NewChecker() func(*VerifiedRequest) *schema.Refusal {
-	t := newTransaction(v, nil, newRecordCache(), newOverlay(v.records))
-	return func(request *VerifiedRequest) *schema.Refusal {
-		t.costlyRefusalCounts = nil // a plan changes nothing else
-		_, outcome := t.planRequest(request)
-		return outcome.Refusal
+// CheckRequests returns the result of Check for each request. It decodes each host and group once, and overlaps its cache misses.
+func (v *View) CheckRequests(requests []VerifiedRequest) []*schema.Refusal {
+	t, refusals := v.newDryRun(), make([]*schema.Refusal, 0, len(requests))
+	keys := make([]trie.Key, maxKeysPerRequest*min(len(requests), prefetchCount))
+	for group := range slices.Chunk(requests, prefetchCount) {
+		prefetchStoredRecords(&v.records, t.cache, v.logSize, group, keys)
+		for i := range group {
+			refusals = append(refusals, t.checkRequest(&group[i]))
+		}
 	}
+	return refusals
+}
+
+func (v *View) newDryRun() *transaction {
+	return newTransaction(v, nil, newRecordCache(), newOverlay(v.records))
+}
+
+// checkRequest is for a dry run.
+func (t *transaction) checkRequest(request *VerifiedRequest) *schema.Refusal {
+	t.costlyRefusalCounts = nil // a plan changes nothing else
+	_, outcome := t.planRequest(request)
+	return outcome.Refusal
 }
 
 // FindRequest returns the index of the entry that has the ID of request. An entry is found at
@@ -77,7 +94,12 @@ func (v *View) FindRequest(request *VerifiedRequest) (index int64, found bool) {
 	if request.Request == nil {
 		return 0, false
 	}
-	return findRequest(v.records, request, loadTargetInstance(v.records, request, new(instance)))
+	var target instance
+	if name := getTargetName(request); name != nil {
+		encoded := v.readInstance(make([]byte, 0, typicalInstanceLength), request.getTargetKey(name))
+		target.LatestRequest, target.LatestIndex = encoded.latestRequest, encoded.latestIndex
+	}
+	return findRequest(&v.records, request, &target)
 }
 
 // MayReadNames reports whether key is that of a host, operator, admin, member or pending member.
@@ -114,12 +136,9 @@ type InstanceStatus struct {
 
 // FindInstance returns the status of an instance, if a host holds its lease.
 func (v *View) FindInstance(name schema.InstanceName) (status InstanceStatus, found bool) {
-	record, _ := loadRecord[instance](v.records, makeInstanceKey(name))
-	status = InstanceStatus{Host: record.Host, LeaseEnd: record.LeaseEnd}
-	if count := len(record.Certificates); count > 0 {
-		status.CertificateExpiry, status.CertificateIndex = record.Certificates[count-1].NotAfter, record.Certificates[count-1].Index
-	}
-	return status, record.Host != ""
+	encoded := v.readInstance(make([]byte, 0, typicalInstanceLength), makeInstanceKey(name))
+	latest := encoded.latestCertificate
+	return InstanceStatus{string(encoded.host), latest.NotAfter, encoded.leaseEnd, latest.Index}, len(encoded.host) > 0
 }
 
 // TransportCertificates returns a member's latest certificate and the one before it, as far as

@@ -39,6 +39,9 @@ var (
 // A replica in a storm executes about stormRate requests a second, and keeps the name tries of retainedSeconds.
 const stormRate, retainedSeconds = 30_000, 15
 
+// A replica runs one in entryReplicaCount requests against its state before they are ordered.
+const entryReplicaCount = 5
+
 // A stormDriver calls the stages of a Ledger in sequence, and its maintenance as often as a busy replica does.
 type stormDriver struct {
 	*fixture
@@ -52,7 +55,7 @@ type stormDriver struct {
 	maintainedSize, savedSize int64
 }
 
-// BenchmarkStorm measures all that follows the ordered batch, for the first issuance of every instance, its renewal and its
+// BenchmarkStorm measures the dry runs and all that follows the ordered batch, for the first issuance of every instance, its renewal and its
 // release. "µs-processor" includes both collectors, and excludes the signing and checking of requests. Run it with -benchtime 1x.
 func BenchmarkStorm(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
@@ -114,12 +117,13 @@ func (d *stormDriver) runPhase(b *testing.B, isRelease bool) {
 	for first := 0; first < *instanceCountFlag; first += *stormBatchLength {
 		var requests []state.VerifiedRequest
 		d.timeStep("requests", func() { requests = d.makeRequests(first, min(first+*stormBatchLength, *instanceCountFlag), isRelease) })
+		d.timeStep("check", func() { d.last.View.CheckRequests(requests[:len(requests)/entryReplicaCount]) })
 		d.executeBatch(requests)
 		d.maintainLedger()
 	}
 	count := float64(*instanceCountFlag)
 	b.ReportMetric(float64((testutil.ReadCPUTime()-processorStart-d.durations["requests"]).Microseconds())/count, "µs-processor")
-	for _, name := range []string{"run", "append", "tiles", "snapshot"} {
+	for _, name := range []string{"check", "run", "append", "tiles", "snapshot"} {
 		b.ReportMetric(float64(d.durations[name].Microseconds())/count, "µs-"+name)
 	}
 	runtime.ReadMemStats(&after)

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -139,23 +140,26 @@ func (f *Frontend) checkSubmissions(chunk []*submission, done func()) {
 
 // checkAgainstView returns the refusal of each verified submission, and sets the queue order of the others if they have none.
 func checkAgainstView(view *state.View, submissions []*submission, sweepStart time.Duration) []*schema.Refusal {
-	check, refusals := view.NewChecker(), make([]*schema.Refusal, len(submissions))
-	ordering.PrefetchInstances(view, submissions)
+	requests := make([]state.VerifiedRequest, len(submissions))
 	for j, s := range submissions {
-		if refusals[j] = checkRequest(view, check, &s.Verified); refusals[j] == nil && !s.wasQueued {
+		requests[j] = s.Verified
+	}
+	refusals := view.CheckRequests(requests)
+	for j, s := range submissions {
+		if refusals[j] = cmp.Or(checkLogSize(view, &s.Verified), refusals[j]); refusals[j] == nil && !s.wasQueued {
 			s.setQueueOrder(view, s.Verified.Operation, sweepStart)
 		}
 	}
 	return refusals
 }
 
-// checkRequest does not judge a request by a state that is older than its author's.
-func checkRequest(view *state.View, check func(*state.VerifiedRequest) *schema.Refusal, verified *state.VerifiedRequest) *schema.Refusal {
+// checkLogSize keeps a request from being judged by a state that is older than its author's.
+func checkLogSize(view *state.View, verified *state.VerifiedRequest) *schema.Refusal {
 	if verified.Refusal == nil && schema.SequenceLogSize(verified.Sequence) > view.LogSize() {
 		return protocol.RefuseFor(2*env.TickInterval, schema.Unavailable, "the request follows log size %d, and this replica has %d",
 			schema.SequenceLogSize(verified.Sequence), view.LogSize())
 	}
-	return check(verified)
+	return nil
 }
 
 func (s *submission) setQueueOrder(view *state.View, operation schema.Operation, sweepStart time.Duration) {

@@ -31,22 +31,6 @@ func (r *Request) IsControl() bool {
 	return r.Verified.Operation.Priority() == schema.PriorityControl
 }
 
-// PrefetchInstances loads what view holds about requests into the processor's cache.
-func PrefetchInstances[T interface{ getOperation() schema.Operation }](view *state.View, requests []T) {
-	operations := make([]schema.Operation, len(requests))
-	for i, r := range requests {
-		operations[i] = r.getOperation()
-	}
-	view.PrefetchInstances(operations)
-}
-
-func (r *Request) getOperation() schema.Operation {
-	if r.Verified.Request == nil {
-		return nil
-	}
-	return r.Verified.Operation
-}
-
 // ListEncodings returns the Encoded field of each request.
 func ListEncodings(requests []*Request) [][]byte {
 	encodings := make([][]byte, len(requests))

@@ -107,7 +107,13 @@ func (v *verifier) startJobs(queue *verificationQueue) {
 
 func findUnlogged(items []verificationItem) {
 	if view := items[0].task.view; view != nil {
-		PrefetchInstances(view, items)
+		operations := make([]schema.Operation, 0, len(items))
+		for _, item := range items {
+			if item.Verified.Request != nil {
+				operations = append(operations, item.Verified.Operation)
+			}
+		}
+		view.PrefetchInstances(operations)
 	}
 	for _, item := range items {
 		if view := item.task.view; view != nil {

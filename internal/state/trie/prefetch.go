@@ -19,10 +19,9 @@ type walk struct {
 	key  *Key
 }
 
-// advanceWalks moves all walks one level at a time, until each is at a leaf or outside its node's prefix. Without results
-// it also loads the hashes that an update of the paths needs. Otherwise it loads the values, and stores where the walks end.
-func advanceWalks(walks []walk, results *lookupResults) {
-	loadSiblings := results == nil
+// advanceWalks moves all walks one level at a time, until each is at a leaf or outside its node's prefix. With loadSiblings
+// it also loads the hashes that an update of the paths needs, and otherwise the values. Results, unless nil, stores where the walks end.
+func advanceWalks(walks []walk, loadSiblings bool, results *lookupResults) {
 	var loaded byte
 	var siblings [walkCount]*header
 	for len(walks) > 0 {
@@ -42,6 +41,8 @@ func advanceWalks(walks []walk, results *lookupResults) {
 			default:
 				if results != nil {
 					*results.getSlot(w.key) = lookupResult{*w.key, n, true}
+				}
+				if !loadSiblings {
 					loaded |= loadValue(n.getValue())
 				}
 				continue
@@ -64,9 +65,12 @@ func advanceWalks(walks []walk, results *lookupResults) {
 
 // PrefetchPaths loads into the processor's cache what an Apply of each key will read. An Apply of
 // many keys does so by itself.
-func (t Trie) PrefetchPaths(keys []Key) { t.prefetch(keys, nil) }
+func (t Trie) PrefetchPaths(keys []Key) { t.prefetch(keys, true, nil) }
 
-func (t Trie) prefetch(keys []Key, results *lookupResults) {
+// PrefetchValues loads into the processor's cache what a Get of each key will read.
+func (t Trie) PrefetchValues(keys []Key) { t.prefetch(keys, false, nil) }
+
+func (t Trie) prefetch(keys []Key, loadSiblings bool, results *lookupResults) {
 	if t.root.isNil() {
 		return
 	}
@@ -76,7 +80,7 @@ func (t Trie) prefetch(keys []Key, results *lookupResults) {
 		for i := range chunk {
 			walks[i] = walk{t.root.header, &chunk[i]}
 		}
-		advanceWalks(walks[:len(chunk)], results)
+		advanceWalks(walks[:len(chunk)], loadSiblings, results)
 	}
 }
 
@@ -91,7 +95,7 @@ func prefetchUpdates(n node, updates []sortedUpdate) {
 		loaded |= update.Key[0] | loadValue(update.Value)
 	}
 	runtime.KeepAlive(loaded)
-	advanceWalks(walks[:len(updates)], nil)
+	advanceWalks(walks[:len(updates)], true, nil)
 }
 
 // prefetchSubtree loads the first nodes below root breadth first.

@@ -19,7 +19,8 @@ type lookupResult struct {
 	isSet bool
 }
 
-func (r *lookupResults) getSlot(key *Key) *lookupResult { return &r[key[8]^key[len(key)-1]] }
+// getSlot uses the last bytes of a leading 32-bit number, of a 64-bit number and of a hash.
+func (r *lookupResults) getSlot(key *Key) *lookupResult { return &r[key[4]^key[8]^key[len(key)-1]] }
 
 // PrefetchValues looks up keys together, so that their cache misses overlap.
 func (r *Reader) PrefetchValues(keys []Key) {
@@ -29,7 +30,7 @@ func (r *Reader) PrefetchValues(keys []Key) {
 		clear(r.results[:])
 	}
 	r.prefetched = r.Trie
-	r.prefetch(keys, r.results)
+	r.prefetch(keys, false, r.results)
 }
 
 // Get is that of the Trie.
