@@ -53,6 +53,22 @@ func (c *Combination) Evaluate() Point {
 	return evaluatePippenger(c.terms, bits.Len(uint(len(c.terms)))*2/3+1)
 }
 
+// MultiplyAll returns each public point times its public scalar. With vector code, that is faster than a Combination for each.
+func MultiplyAll(scalars []edwards25519.Scalar, points []Point) []Point {
+	workcount.Add(workcount.MultiscalarProduct, len(points)) // the simulator's time must not depend on the build
+	workcount.Add(workcount.MultiscalarTerm, len(points))
+	products := make([]Point, len(points))
+	start := 0
+	for ; hasLanes && len(points)-start >= laneCount-1; start += laneCount {
+		end := min(start+laneCount, len(points))
+		multiplyLanes(products[start:end], scalars[start:end], points[start:end])
+	}
+	for i := start; i < len(points); i++ {
+		products[i] = evaluateStraus([]term{{newScalarBits(&scalars[i]), &points[i]}})
+	}
+	return products
+}
+
 // oddMultiples holds 1, 3, 5, … times one point.
 type oddMultiples [1 << (strausWidth - 2)]addend
 

@@ -56,9 +56,14 @@ func mul(x *archsimd.Uint64x4, y archsimd.Uint32x8) archsimd.Uint64x4 {
 	return x.AsUint32x8().MulEvenWiden(y)
 }
 
-// multiply sets h to f·g with magnitude 1. It may alias both, whose magnitudes must be at most 3, so that
-// no factor exceeds 32 bits and no sum 64. The upper halves of the lanes of f are ignored.
+// multiply sets h to f·g with magnitude 1. It may alias both. The magnitude of g must be at most 3 and that of f at most 5,
+// so that no factor exceeds 32 bits and no sum 64. The upper halves of the lanes of f are ignored.
 func (m *laneMultiplier) multiply(h, f, g *laneElement) {
+	m.setFactor(g)
+	m.multiplyAgain(h, f)
+}
+
+func (m *laneMultiplier) setFactor(g *laneElement) {
 	p, d, nineteen := &m.plain, &m.doubled, m.nineteen.AsUint32x8()
 	p[9], d[9] = g[0], g[0]
 	var x, y archsimd.Uint64x4
@@ -80,7 +85,6 @@ func (m *laneMultiplier) multiply(h, f, g *laneElement) {
 	p[17], p[7], d[17], d[7] = x, y, x, y
 	x, y = g[9], mul(&g[9], nineteen)
 	p[18], p[8], d[18], d[8] = x, y, x.Add(x), y.Add(y)
-	m.multiplyAgain(h, f)
 }
 
 // multiplyAgain is multiply with the g of the last call. The columns are unrolled because the compiler spills the
@@ -120,6 +124,41 @@ func (m *laneMultiplier) multiplyAgain(h, f *laneElement) {
 	sum = mul(&p[18], f0).Add(mul(&p[17], f1)).Add(mul(&p[16], f2)).Add(mul(&p[15], f3))
 	sum = sum.Add(mul(&p[14], f4)).Add(mul(&p[13], f5)).Add(mul(&p[12], f6))
 	h[9], carry = m.splitLimb(sum.Add(mul(&p[11], f7)).Add(mul(&p[10], f8)).Add(mul(&p[9], f9)).Add(carry), 1)
+	m.wrapCarry(h, carry)
+}
+
+// square is multiply(h, f, f) in 55 products for 100: the two that limbs i and j contribute to a column are equal.
+func (m *laneMultiplier) square(h, f *laneElement) {
+	m.setFactor(f)
+	p, d := &m.plain, &m.doubled
+	f0, f1, f2, f3, f4 := f[0].AsUint32x8(), f[1].AsUint32x8(), f[2].AsUint32x8(), f[3].AsUint32x8(), f[4].AsUint32x8()
+	f5, f6, f7, f8, f9 := f[5].AsUint32x8(), f[6].AsUint32x8(), f[7].AsUint32x8(), f[8].AsUint32x8(), f[9].AsUint32x8()
+	var half, carry archsimd.Uint64x4
+	half = mul(&d[8], f1).Add(mul(&d[7], f2)).Add(mul(&d[6], f3)).Add(mul(&d[5], f4))
+	h[0], carry = m.splitLimb(half.Add(half).Add(mul(&d[9], f0)).Add(mul(&d[4], f5)), 0)
+	half = mul(&p[10], f0).Add(mul(&p[8], f2)).Add(mul(&p[7], f3)).Add(mul(&p[6], f4)).Add(mul(&p[5], f5))
+	h[1], carry = m.splitLimb(half.Add(half).Add(carry), 1)
+	half = mul(&d[11], f0).Add(mul(&d[8], f3)).Add(mul(&d[7], f4)).Add(mul(&d[6], f5))
+	h[2], carry = m.splitLimb(half.Add(half).Add(mul(&d[10], f1)).Add(mul(&d[5], f6)).Add(carry), 0)
+	half = mul(&p[12], f0).Add(mul(&p[11], f1)).Add(mul(&p[8], f4)).Add(mul(&p[7], f5)).Add(mul(&p[6], f6))
+	h[3], carry = m.splitLimb(half.Add(half).Add(carry), 1)
+	half = mul(&d[13], f0).Add(mul(&d[12], f1)).Add(mul(&d[8], f5)).Add(mul(&d[7], f6))
+	h[4], carry = m.splitLimb(half.Add(half).Add(mul(&d[11], f2)).Add(mul(&d[6], f7)).Add(carry), 0)
+	half = mul(&p[14], f0).Add(mul(&p[13], f1)).Add(mul(&p[12], f2)).Add(mul(&p[8], f6)).Add(mul(&p[7], f7))
+	h[5], carry = m.splitLimb(half.Add(half).Add(carry), 1)
+	half = mul(&d[15], f0).Add(mul(&d[14], f1)).Add(mul(&d[13], f2)).Add(mul(&d[8], f7))
+	h[6], carry = m.splitLimb(half.Add(half).Add(mul(&d[12], f3)).Add(mul(&d[7], f8)).Add(carry), 0)
+	half = mul(&p[16], f0).Add(mul(&p[15], f1)).Add(mul(&p[14], f2)).Add(mul(&p[13], f3)).Add(mul(&p[8], f8))
+	h[7], carry = m.splitLimb(half.Add(half).Add(carry), 1)
+	half = mul(&d[17], f0).Add(mul(&d[16], f1)).Add(mul(&d[15], f2)).Add(mul(&d[14], f3))
+	h[8], carry = m.splitLimb(half.Add(half).Add(mul(&d[13], f4)).Add(mul(&d[8], f9)).Add(carry), 0)
+	half = mul(&p[18], f0).Add(mul(&p[17], f1)).Add(mul(&p[16], f2)).Add(mul(&p[15], f3)).Add(mul(&p[14], f4))
+	h[9], carry = m.splitLimb(half.Add(half).Add(carry), 1)
+	m.wrapCarry(h, carry)
+}
+
+// wrapCarry adds 19 times the carry out of the last limb to the first.
+func (m *laneMultiplier) wrapCarry(h *laneElement, carry archsimd.Uint64x4) {
 	h[0], carry = m.splitLimb(h[0].Add(carry).Add(carry.Add(carry)).Add(carry.ShiftLeft(m.four)), 0)
 	h[1] = h[1].Add(carry)
 }
@@ -130,6 +169,18 @@ type laneLimbs [limbCount][laneCount]uint64
 func (h *laneElement) store(limbs *laneLimbs) {
 	for i := range h {
 		h[i].Store(&limbs[i])
+	}
+}
+
+func (h *laneElement) load(limbs *laneLimbs) {
+	for i := range h {
+		h[i] = archsimd.LoadUint64x4(&limbs[i])
+	}
+}
+
+func (l *laneLimbs) setLane(lane int, element fp.Elt) {
+	for i, limb := range splitLimbs(element) {
+		l[i][lane] = uint64(limb)
 	}
 }
 

@@ -16,11 +16,11 @@ func getMaxLimb(index, magnitude int) uint64 {
 	return uint64(magnitude) * 101 << getLimbWidth(index) / 100
 }
 
-// drawElement returns an element of magnitude 3, whose limbs are extreme in three lanes, and its value in each lane.
-func drawElement(random *rand.Rand) (element *laneElement, values [laneCount]big.Int) {
+// drawElement returns an element of the given magnitude, whose limbs are extreme in three lanes, and its value in each lane.
+func drawElement(random *rand.Rand, magnitude int) (element *laneElement, values [laneCount]big.Int) {
 	element = new(laneElement)
 	for i := range element {
-		limit := getMaxLimb(i, 3)
+		limit := getMaxLimb(i, magnitude)
 		lanes := [laneCount]uint64{limit, limit * random.Uint64N(2), limit - random.Uint64N(4), random.Uint64N(limit)}
 		for lane, limb := range lanes {
 			values[lane].Add(&values[lane], new(big.Int).Lsh(new(big.Int).SetUint64(limb), limbOffsets[i]))
@@ -39,10 +39,15 @@ func TestLaneProductsOfExtremeLimbsMatchBigIntegers(t *testing.T) {
 	random, multiplier := rand.New(rand.NewPCG(1, 0)), new(laneMultiplier)
 	multiplier.init()
 	prime := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-	for round := range 2000 {
-		f, fValues := drawElement(random)
-		g, gValues := drawElement(random)
-		multiplier.multiply(f, f, g)
+	for round := range 4000 {
+		f, fValues := drawElement(random, 5)
+		g, gValues := drawElement(random, 3)
+		if round%2 == 0 {
+			multiplier.multiply(f, f, g)
+		} else {
+			f, fValues = g, gValues
+			multiplier.square(f, f)
+		}
 		var limbs laneLimbs
 		f.store(&limbs)
 		for lane := range laneCount {

@@ -49,15 +49,16 @@ func NewBatch(signers *SignerSet, inputs []Input, sums []Commitment) (*Batch, []
 	}
 	// Each R/8 is followed by its R, so that one inversion serves both.
 	points := make([]curve.Point, 2*len(inputs))
-	var scalar edwards25519.Scalar
+	scalars := make([]edwards25519.Scalar, len(inputs))
+	for i := range scalars {
+		scalars[i].Multiply(&b.bindingFactors[i], inverseCofactor)
+	}
+	products := curve.MultiplyAll(scalars, binding)
 	for i := range inputs {
 		// R/8 = D/8 + (b/8)·E
 		eighth := &points[2*i]
 		_ = sums[i].Hiding.decode(eighth) // decodeBatch has checked it
-		var combination curve.Combination
-		combination.AddTerm(scalar.Multiply(&b.bindingFactors[i], inverseCofactor), &binding[i])
-		product := combination.Evaluate()
-		points[2*i+1].MultiplyByCofactor(eighth.Add(eighth, &product))
+		points[2*i+1].MultiplyByCofactor(eighth.Add(eighth, &products[i]))
 	}
 	groupCommitments, coordinates := make([]Eighth, len(inputs)), curve.Normalize(points)
 	for i := range inputs {
