@@ -34,4 +34,3 @@ With 200 instances on a hung volume, a starting agent served another instance af
 - Each hung read of a start, a reload or a check keeps a thread after its timeout.
 - While the lookup of a user is late, that user's processes get only the instances that select their group.
 - While the users of `[[claim]]` are unknown after a start, the agent is unready and releases no instance of its predecessor.
-- A file that is open on a hung FUSE volume stops every reload command (`test/knownbugs/fix5-hung-open-file-stops-reloads.md`).

@@ -79,6 +79,9 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 		return err
 	}
 	defer state.close()
+	if err := sharedReloadServer.start(); err != nil {
+		logger.Warn("cannot start the process that runs reload commands; each command tries again", "error", err)
+	}
 
 	settings.Logger, settings.KeepNamesFresh, settings.MirrorNames = logger, true, host.Agent.MirrorNames
 	cluster, err := blocking.NewSuccessor(settings, schema.AgentProcess)

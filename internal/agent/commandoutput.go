@@ -43,7 +43,7 @@ func runWithBoundedOutput(command *exec.Cmd) (output []byte, err error) {
 }
 
 // startDiscarding gives reader to a process that outlives the agent, since a write to a pipe without
-// a reader would end the daemon with SIGPIPE. Without that program the agent reads it.
+// a reader would end the daemon with SIGPIPE. Without that program the reload server reads it.
 func startDiscarding(reader *os.File) (waitForEOF func()) {
 	command := exec.Command("cat")
 	command.Stdin, command.SysProcAttr = reader, &syscall.SysProcAttr{Setpgid: true}

@@ -9,8 +9,8 @@ import (
 )
 
 // Go starts a process with vfork(2), and cannot preempt that thread before the child's execve(2) has loaded the program. If that
-// or the child's chdir(2) hangs, the next garbage collection stops every goroutine. So the agent starts only its own
-// executable, as a launcher, which enters the workload's directory and replaces itself with the workload's program.
+// or the child's chdir(2) hangs, the next garbage collection stops every goroutine. So the reload server starts only
+// its own executable, as a launcher, which enters the workload's directory and replaces itself with the workload's program.
 
 const (
 	// launcherName is the first argument of a launcher. The command follows it.
@@ -21,8 +21,12 @@ const (
 	launcherFailureCode = 127
 )
 
-// init makes any program that contains the agent its launcher.
+// init makes any program that contains the agent its reload server and its launcher.
 func init() {
+	if len(os.Args) == 1 && os.Args[0] == reloadServerName {
+		serveReloadCommands()
+		os.Exit(0)
+	}
 	if len(os.Args) > 1 && os.Args[0] == launcherName {
 		fmt.Fprintln(os.Stderr, describeCommandError(os.Args[1:], executeInDirectory(os.Args[1:])))
 		os.Exit(launcherFailureCode)
@@ -37,7 +41,6 @@ func newLauncherCommand(ctx context.Context, directory *os.File, arguments []str
 	}
 	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Args[0], command.ExtraFiles = launcherName, []*os.File{directory}
-	command.Env = append(os.Environ(), "PWD="+directory.Name())
 	return command, nil
 }
 

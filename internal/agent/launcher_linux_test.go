@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -32,4 +33,24 @@ func TestBlockedReloadProgramDoesNotStopTheGarbageCollector(t *testing.T) {
 	runtime.GC()
 	testutil.Must(unix.FcntlInt(program.Fd(), unix.F_SETLEASE, unix.F_UNLCK))
 	expectError(t, <-result, "")
+}
+
+// A child of a process with a file on a hung FUSE volume would block in execve(2).
+func TestParentOfAReloadCommandHasNoFileOfTheAgent(t *testing.T) {
+	testutil.RequireNoError(t, sharedReloadServer.start())
+	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", "ls -l /proc/$PPID/fd > descriptors 2> /dev/null; true"}}
+	file := testutil.Must(os.Create(filepath.Join(settings.Directory, "workload.key")))
+	defer file.Close()
+	testutil.RequireNoError(t, runReloadCommand(t.Context(), settings))
+	descriptors := string(testutil.Must(os.ReadFile(filepath.Join(settings.Directory, "descriptors"))))
+	if strings.Contains(descriptors, "workload.key") || !strings.Contains(descriptors, "pipe:") {
+		t.Errorf("the parent has these descriptors, expected the command's pipe and not workload.key:\n%s", descriptors)
+	}
+}
+
+func TestKilledReloadServerIsStartedAgain(t *testing.T) {
+	settings := &config.Files{Directory: t.TempDir(), ReloadCommand: []string{"sh", "-c", "kill -KILL $PPID"}}
+	expectError(t, runReloadCommand(t.Context(), settings), reloadServerName)
+	settings.ReloadCommand = []string{"true"}
+	waitUntil(t, "a reload command succeeds", func() bool { return runReloadCommand(t.Context(), settings) == nil })
 }

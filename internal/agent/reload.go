@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"syscall"
 	"time"
@@ -21,8 +22,6 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 	if len(arguments) == 0 {
 		return nil
 	}
-	commandMutex.RLock()
-	defer commandMutex.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
 	defer cancel()
 	// The command starts from the descriptor, since the workload may replace the directory with a link at any time.
@@ -31,10 +30,16 @@ func runReloadCommand(ctx context.Context, settings *config.Files) error {
 		return fmt.Errorf("reload command %q: %w", redact.MaskCommand(arguments)[0], err)
 	}
 	defer directory.Close()
+	return sharedReloadServer.runCommand(ctx, directory, arguments)
+}
+
+// runInProcessGroup runs a reload command in the reload server.
+func runInProcessGroup(ctx context.Context, directory *os.File, arguments, environment []string) error {
 	command, err := newLauncherCommand(ctx, directory, arguments)
 	if err != nil {
 		return fmt.Errorf("reload command %w", describeCommandError(arguments, err))
 	}
+	command.Env = environment
 	// A timeout ends the command's children too. After its exit they remain, since one may be the server.
 	groupID, stopLeader := startGroupLeader()
 	defer stopLeader()
