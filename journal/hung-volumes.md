@@ -33,4 +33,4 @@ With 200 instances on a hung volume, a starting agent served another instance af
 - A volume that is mounted after the start shares the queue of its mount point. With over 1,040 hung instances it still stops that queue.
 - Each hung read of a start, a reload or a check keeps a thread after its timeout.
 - While the lookup of a user is late, that user's processes get only the instances that select their group.
-- While the users of `[[claim]]` are unknown after a start, the agent is unready and releases no instance of its predecessor.
+- While the users of `[[claim]]` are unknown after a start, the agent is unready. It keeps only [the stored claims](bugs/agent/restart-forgets-claims.md) of its predecessor.

@@ -46,9 +46,11 @@ type agent struct {
 	jwts         *jwt.Cache
 	acmeBindings acmeBindings
 	// consulRegistry is nil without that listener.
-	consulRegistry  *consul.Registry
-	claims          claimSet
-	claimRules      ruleUpdates
+	consulRegistry *consul.Registry
+	claims         claimSet
+	claimRules     ruleUpdates
+	// areClaimsKnown is set if the previous agent has stored its claims.
+	areClaimsKnown  bool
 	directories     directoryClaims
 	endpoints       *endpointMonitor
 	revocationFiles revocationFiles
@@ -91,6 +93,9 @@ func Run(ctx context.Context, host *config.Host, hostKey ed25519.PrivateKey, sou
 	defer cluster.Close()
 	a := newAgent(host, cluster, logger)
 	a.configSource, a.hostKey, a.stateDirectory = source, hostKey, state
+	if host.Agent.APISocket != "" {
+		a.areClaimsKnown = a.claims.loadHolders(state.path)
+	}
 	return a.run(ctx)
 }
 
@@ -99,6 +104,7 @@ func newAgent(host *config.Host, cluster *blocking.Client, logger *slog.Logger) 
 		host: host, client: cluster, logger: logger, registry: program.NewMetricsRegistry(), resolverStarted: make(chan struct{}),
 		deliveries: newDeliveryQueues(), findDeviceID: findDeviceID, endpoints: newEndpointMonitor(),
 		revocationFiles: revocationFiles{reads: workqueue.NewStallTolerant(1, maxStalledCalls, readStallTimeout), restored: map[[sha256.Size]byte]bool{}},
+		claims:          claimSet{holdersChanged: make(chan struct{}, 1)},
 		claimRules:      ruleUpdates{applied: make(chan struct{})},
 	}
 	a.instances, a.jwts = newInstanceRegistry(a), jwt.NewCache(a.client.IssueJWT)
@@ -141,9 +147,10 @@ func (a *agent) startComponents(ctx context.Context, group *errgroup.Group) erro
 	if err := a.openConsulRegistry(ctx); err != nil {
 		return err
 	}
-	a.client.SetAwaitsClaims(a.host.Agent.APISocket != "")
+	a.awaitPreviousClaims()
 	components := []component{
 		a.serveStatus, a.serveWorkloadAPI, a.serveClaimsAfterRules, a.serveConsul, a.serveACME, a.serveOIDC, a.monitorEndpoints, a.monitorResources, a.distributeRevocationLists, a.restoreCredentials,
+		a.maintainHolders,
 	}
 	for _, runComponent := range components {
 		group.Go(func() error { return runComponent(ctx) })

@@ -69,6 +69,8 @@ type claim struct {
 	isInherited bool
 	// isRepeated is the value of claimapi.RepeatHeader.
 	isRepeated bool
+	// process is unknown unless the caller has sent claimapi.UntilExitHeader.
+	process unixsocket.Process
 	// expiries has, for each certificate, until when it counts toward the host's allowance once it is released.
 	expiries map[int64]time.Time
 	// ctx ends with the connection, or when the rules no longer allow the claim.
@@ -91,6 +93,11 @@ type claimSet struct {
 	users map[int]*claimant
 	// reservationDeadline is the end of reservationTimeout. It is set before the first call of add.
 	reservationDeadline time.Time
+	// reservations has the holders that the previous agent has stored. One lasts until the next claim of its instance ends.
+	// It ends earlier with its process, or if that is unknown, after reclaimTimeout.
+	reservations map[schema.InstanceName]claimHolder
+	// holdersChanged, unless nil, has a value after a change of the claims or the reservations.
+	holdersChanged chan struct{}
 }
 
 // A claimant is what one user takes from the host's grant.
@@ -116,6 +123,12 @@ func (s *claimSet) setRules(rules []config.ClaimRule, logger *slog.Logger) {
 	for name, held := range s.claims {
 		if _, err := s.findLimit(held.caller, name.Service, held.extraNames); err != nil {
 			held.cancel(err)
+		}
+	}
+	for name, holder := range s.reservations {
+		if _, err := s.findLimit(holder.Caller, name.Service, holder.ExtraNames); err != nil {
+			delete(s.reservations, name)
+			s.recordChangeLocked()
 		}
 	}
 }
@@ -153,14 +166,31 @@ func refuseClaim(status int, format string, arguments ...any) error {
 	return &claimapi.StatusError{Status: status, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// awaitReservation keeps held from taking the instance of a command that has outlasted the previous agent.
+func (s *claimSet) awaitReservation(ctx context.Context, held *claim) error {
+	holder, isReserved := s.findReservation(held.name)
+	switch {
+	case holder.Process.ID != 0:
+		// A claim that is ending has predecessorTimeout, after which insert refuses held.
+		if holder.Process != held.process && holder.Process.IsRunning() && s.find(held.name) == nil {
+			return refuseClaim(http.StatusConflict, "process %d of %s holds instance %s", holder.Process.ID, holder.Caller, held.name)
+		}
+		return nil
+	case !held.isInherited, held.isRepeated && (!isReserved || holder.Caller == held.caller):
+		return nil
+	}
+	select {
+	case <-time.After(time.Until(s.reservationDeadline)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // add makes held a claim that lasts until ctx is done, once the user's rate allows it. The caller must then call remove.
 func (s *claimSet) add(ctx context.Context, held *claim) error {
-	if held.isInherited && !held.isRepeated { // The instance's command may still be running.
-		select {
-		case <-time.After(time.Until(s.reservationDeadline)):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	if err := s.awaitReservation(ctx, held); err != nil {
+		return err
 	}
 	if predecessor := s.find(held.name); predecessor != nil {
 		select {
@@ -218,6 +248,7 @@ func (s *claimSet) insert(ctx context.Context, held *claim) (_ *rate.Limiter, re
 	held.ended, held.released, held.expiries = make(chan struct{}), make(chan struct{}), map[int64]time.Time{}
 	held.ctx, held.cancel = context.WithCancelCause(ctx)
 	s.claims[name] = held
+	s.recordChangeLocked()
 	user.claimCount++
 	return user.limiter, nil, nil
 }
@@ -235,6 +266,8 @@ func (s *claimSet) remove(held *claim, isReleasing bool) {
 	defer s.mutex.Unlock()
 	user := s.users[held.caller.UserID]
 	delete(s.claims, held.name)
+	delete(s.reservations, held.name)
+	s.recordChangeLocked()
 	user.claimCount--
 	user.addExpiries(held.expiries)
 	if isReleasing && !held.isReleased {

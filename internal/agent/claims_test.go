@@ -69,6 +69,26 @@ func TestRepeatedClaimPrecedesOthersAfterARestart(t *testing.T) {
 	})
 }
 
+func TestStoredHolderPrecedesARepeatedClaimOfAnotherUser(t *testing.T) {
+	directory, previous := t.TempDir(), newTestClaimSet(2)
+	testutil.RequireNoError(t, previous.add(t.Context(), newTestClaim(1, 1)))
+	testutil.RequireNoError(t, writeHolders(directory, previous.listHolders()))
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestClaimSet(2)
+		s.reservationDeadline = time.Now().Add(reservationTimeout)
+		if !s.loadHolders(directory) {
+			t.Fatal("the stored claims are unknown")
+		}
+		holder, other := newTestClaim(1, 1), newTestClaim(2, 1)
+		holder.isInherited, holder.isRepeated, other.isInherited, other.isRepeated = true, true, true, true
+		otherResult := make(chan error, 1)
+		go func() { otherResult <- s.add(t.Context(), other) }()
+		time.Sleep(time.Second)
+		testutil.RequireNoError(t, s.add(t.Context(), holder))
+		expectError(t, <-otherResult, "holds instance")
+	})
+}
+
 func TestPendingReleaseCountsTowardItsUser(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, ctx := newTestClaimSet(1), context.Background()

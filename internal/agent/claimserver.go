@@ -32,7 +32,8 @@ const (
 	claimRequestTimeout      = 10 * time.Second
 )
 
-type callerKey struct{}
+// connectionKey has the net.Conn of a request in its context.
+type connectionKey struct{}
 
 // A claimServer serves package claimapi until lifetime, which is that of the agent, is done.
 type claimServer struct {
@@ -49,13 +50,16 @@ func (a *agent) serveClaims(ctx context.Context) error {
 	server := &http.Server{
 		Handler: routes, ReadTimeout: claimRequestTimeout, MaxHeaderBytes: maxClaimRequestSize, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, callerKey{}, connection.RemoteAddr())
+			return context.WithValue(ctx, connectionKey{}, connection)
 		},
 	}
 	defer server.Close()
 	startReclaimTimeout := sync.OnceFunc(func() {
 		a.claims.reservationDeadline = time.Now().Add(reservationTimeout)
-		time.AfterFunc(reclaimTimeout, func() { a.client.SetAwaitsClaims(false) })
+		time.AfterFunc(reclaimTimeout, func() {
+			a.claims.endReservations(func(holder claimHolder) bool { return holder.Process.ID == 0 })
+			a.client.SetAwaitsClaims(false)
+		})
 	})
 	return a.maintainSocket(ctx, "agent.api_socket", &a.apiSocketProblem, unixsocket.Config{
 		Path: a.host.Agent.APISocket, IsKnown: a.claims.hasRule, MaxConnectionsPerUser: maxAPIConnectionsPerUser,
@@ -66,8 +70,13 @@ func (a *agent) serveClaims(ctx context.Context) error {
 	})
 }
 
+func getConnection(request *http.Request) net.Conn {
+	connection, _ := request.Context().Value(connectionKey{}).(net.Conn)
+	return connection
+}
+
 func getCaller(request *http.Request) unixsocket.Caller {
-	caller, _ := request.Context().Value(callerKey{}).(unixsocket.Caller)
+	caller, _ := getConnection(request).RemoteAddr().(unixsocket.Caller)
 	return caller
 }
 
@@ -122,7 +131,13 @@ func (s *claimServer) handleClaim(response http.ResponseWriter, request *http.Re
 	_ = controller.SetReadDeadline(time.Time{}) // It fails only if the caller has disconnected.
 	held := &claim{caller: getCaller(request), name: service.InstanceName(), extraNames: service.ExtraNames}
 	held.isRepeated = request.Header.Get(claimapi.RepeatHeader) == "true"
+	if request.Header.Get(claimapi.UntilExitHeader) == "true" {
+		held.process = unixsocket.IdentifyProcess(getConnection(request))
+	}
 	if err := s.admitClaim(request.Context(), held); err != nil {
+		if _, isRefusal := errors.AsType[*claimapi.StatusError](err); isRefusal {
+			s.claims.cancelReservation(held)
+		}
 		output.sendError(err)
 		return
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/config"
 )
 
-var errRulesPending = errors.New("the user database has not answered for the [[claim]] rules, so no instance of the previous agent is released")
+var errRulesPending = errors.New("the user database has not answered for the [[claim]] rules")
 
 // ruleUpdates gives the configured claim rules to the claimSet, which looks up their users and may therefore block.
 type ruleUpdates struct {

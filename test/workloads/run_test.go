@@ -152,6 +152,25 @@ func testRunSurvivesARestartOfTheAgent(t *testing.T, cluster *harness.Cluster) {
 	h.waitForScript("grep -q 'allows service report-kept' kept.log", 0)
 }
 
+func TestStoppedRunKeepsItsInstanceThroughARestart(t *testing.T) {
+	cluster, _ := startCluster(t, time.Hour)
+	h := startClaimHost(t, cluster, "run-stopped", "")
+	const arguments = "report-stopped --instance s --address "
+	stopped, ended := h.startJob("stopped", arguments+"10.1.0.21:80"), h.startJob("ended", "report-ended --instance e --address 10.1.0.22:80")
+	waitForAddresses(t, "report-ended.svc", "10.1.0.22")
+	h.waitForScript("grep -rq report-ended --include claims.json .", 0)
+	harness.Check(t, syscall.Kill(stopped.PID(), syscall.SIGSTOP))
+	harness.Check(t, h.agent.Stop())
+	ended.Kill()
+	h.startReadyAgent()
+	waitForAddresses(t, "report-ended.svc") // The agent has released the instances that it does not await.
+	h.runScript("septet run --timeout 1m "+arguments+"10.1.0.23:80 -- true").Expect(3, "holds instance report-stopped/s")
+	waitForAddresses(t, "report-stopped.svc", "10.1.0.21")
+	stopped.Kill()
+	waitForAddresses(t, "report-stopped.svc")
+	h.runScript("septet run --timeout 1m " + arguments + "10.1.0.23:80 -- true").Expect(0)
+}
+
 func TestRunTakesTheOnlyInstanceOfADeadHost(t *testing.T) {
 	cluster, _ := startCluster(t, time.Hour) // The lease outlasts the test.
 	const arguments = "report-singleton --instance primary --address "

@@ -26,6 +26,9 @@ const (
 	// RepeatHeader has the value "true" if the caller has held the instance until its last connection ended.
 	// It is no field of Request, since an agent refuses a field that it does not know.
 	RepeatHeader = "Septet-Repeat"
+	// UntilExitHeader has the value "true" if the calling process repeats its claim until it exits. A restarted agent then
+	// keeps the instance for that process.
+	UntilExitHeader = "Septet-Until-Exit"
 	// ReleaseTimeout bounds the wait for the release of an instance whose caller has ended its side of the connection.
 	ReleaseTimeout = 3 * time.Second
 )
@@ -53,6 +56,8 @@ type Request struct {
 	OmitCRL bool `json:"omit_crl,omitempty"`
 	// IsRepeated is sent as RepeatHeader.
 	IsRepeated bool `json:"-"`
+	// LastsUntilExit is sent as UntilExitHeader.
+	LastsUntilExit bool `json:"-"`
 }
 
 // An Update has either the files that have changed, by name, or the error that ends the claim.

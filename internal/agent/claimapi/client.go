@@ -29,6 +29,7 @@ func (c *Client) Claim(ctx context.Context, request *Request, onFiles func(map[s
 		return err
 	}
 	header := http.Header{"Content-Type": {"application/json"}, "Connection": {"close"}, RepeatHeader: {strconv.FormatBool(request.IsRepeated)}}
+	header.Set(UntilExitHeader, strconv.FormatBool(request.LastsUntilExit))
 	connection, body, err := c.post(ctx, ClaimsPath, encoded, header, http.StatusOK)
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func (l *callerListener) Accept() (net.Conn, error) {
 		}
 		if caller, err := identifyCaller(connection); err == nil {
 			if release := l.reserveConnection(caller); release != nil {
-				return &callerConnection{connection, caller, release}, nil
+				return &callerConnection{connection, connection, caller, release}, nil
 			}
 		}
 		connection.Close()
@@ -83,6 +83,7 @@ func (l *connectionCounter) reserveConnection(c Caller) (release func()) {
 
 type callerConnection struct {
 	net.Conn
+	socket  *net.UnixConn
 	caller  Caller
 	release func()
 }

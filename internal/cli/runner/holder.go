@@ -61,6 +61,7 @@ func (h *holder) holdClaim(ctx context.Context) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		request := h.Request
+		request.LastsUntilExit = true
 		request.IsRepeated = hasFiles && refusalCount == 0
 		err := h.client.Claim(ctx, &request, func(changed map[string]string) {
 			h.storeFiles(changed)

@@ -23,6 +23,11 @@ func (c *Client) SetAwaitsClaims(awaitsClaims bool) {
 	c.Post(func() { c.core.Endpoints.SetAwaitsClaims(awaitsClaims) })
 }
 
+// SetAwaitedInstances is SetAwaitsClaims for only the given names. The caller must not change them afterwards.
+func (c *Client) SetAwaitedInstances(names map[schema.InstanceName]bool) {
+	c.Post(func() { c.core.Endpoints.SetAwaitedInstances(names) })
+}
+
 // CheckInherited reports whether the predecessor has left name, and this process has not declared it. It waits for the listing.
 func (c *Client) CheckInherited(ctx context.Context, name schema.InstanceName) (bool, error) {
 	return Await(ctx, c, func(scope *sched.Scope, done func(bool, error)) { c.core.Endpoints.CheckInherited(scope, name, done) })

@@ -54,6 +54,14 @@ func (r *Reconciler) SetAwaitsClaims(awaitsClaims bool) {
 	r.scheduleAllRecords()
 }
 
+// SetAwaitedInstances is SetAwaitsClaims for only the given names. Each call's names are among those of the previous call.
+func (r *Reconciler) SetAwaitedInstances(names map[schema.InstanceName]bool) {
+	previous := r.awaitedInstances
+	if r.awaitedInstances = names; len(names) < len(previous) {
+		r.scheduleAllRecords()
+	}
+}
+
 // CheckInherited reports whether the predecessor has registered name, and the process has neither declared nor released it.
 // It waits for the first listing, unless the cluster refuses that or has none. Done must not call the Reconciler.
 func (r *Reconciler) CheckInherited(scope *sched.Scope, name schema.InstanceName, done func(bool, error)) {
@@ -69,17 +77,17 @@ func (r *Reconciler) CheckInherited(scope *sched.Scope, name schema.InstanceName
 	}
 }
 
-func (r *Reconciler) keepsUndeclaredInstances() bool {
-	return r.awaitsClaims && (r.state != stateWithdrawing || !r.hasClaimTimeoutPassed)
+func (r *Reconciler) keepsUndeclaredInstance(rec *record) bool {
+	return (r.awaitsClaims || r.awaitedInstances[rec.name]) && (r.state != stateWithdrawing || !r.hasClaimTimeoutPassed)
 }
 
 // hasUnclaimedEndpoint reports whether the end of a mark would restore an endpoint that still awaits its claim.
 func (r *Reconciler) hasUnclaimedEndpoint() bool {
-	if !r.keepsUndeclaredInstances() {
+	if !r.awaitsClaims && len(r.awaitedInstances) == 0 {
 		return false
 	}
 	for _, rec := range r.records {
-		if rec.intent == intentUndeclared && rec.committed != nil {
+		if rec.intent == intentUndeclared && rec.committed != nil && r.keepsUndeclaredInstance(rec) {
 			return true
 		}
 	}

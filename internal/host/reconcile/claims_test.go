@@ -47,6 +47,18 @@ func TestInstanceOfThePredecessorStaysWhileClaimsAreAwaited(t *testing.T) {
 	m.requireMembers("kept=x")
 }
 
+func TestOnlyAwaitedInstancesOfThePredecessorStay(t *testing.T) {
+	m := newModel(t)
+	r := m.restartWithClaims(false)
+	r.SetAwaitsClaims(false)
+	r.SetAwaitedInstances(map[schema.InstanceName]bool{makeName("kept"): true})
+	r.MarkComplete()
+	m.requireEntries(openEntry, "Deregister ended", "Release ended")
+	m.requireMembers("kept=x")
+	r.SetAwaitedInstances(nil)
+	m.requireEntries("Deregister kept", "Release kept")
+}
+
 func TestEndOfAMarkWaitsForClaimsAndRevivesNoOtherEndpoint(t *testing.T) {
 	m := newModel(t)
 	r := m.restartWithClaims(true)

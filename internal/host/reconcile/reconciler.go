@@ -117,6 +117,8 @@ type Reconciler struct {
 	skipsGracePeriod bool
 	// awaitsClaims is the argument of SetAwaitsClaims.
 	awaitsClaims bool
+	// awaitedInstances is the argument of SetAwaitedInstances.
+	awaitedInstances map[schema.InstanceName]bool
 
 	session
 	lanes

@@ -188,7 +188,7 @@ func (r *Reconciler) getTarget(rec *record) (target *Endpoint, hasTarget bool) {
 	case len(rec.calls) > 0 || rec.intent == intentUndecided || rec.intent == intentAbandoned:
 		return nil, false
 	case rec.intent == intentUndeclared:
-		return nil, r.isComplete && !r.isInGracePeriod && !r.keepsUndeclaredInstances()
+		return nil, r.isComplete && !r.isInGracePeriod && !r.keepsUndeclaredInstance(rec)
 	default:
 		if rec.desired != nil && rec.desired.Options.IsUnhealthy && (rec.isUnhealthyRefused || r.version3.lacksOptions()) {
 			return nil, true

@@ -13,6 +13,6 @@ rejected, since a full disk would lose it. A field in the request was rejected, 
 
 **Cost.** A new command with an inherited instance waits until 5 s after the socket opens.
 A holder without the header, such as `septet run` of 717bba9d, gets its certificate up to 5 s later, and still competes with other claims.
-The header is not authenticated: a user whom a rule allows the service can send it for another's instance.
+The header was not authenticated, and a late holder lost its instance, until the agent [stored its claims](restart-forgets-claims.md) after all.
 
 **Tests.** `agent.TestRepeatedClaimPrecedesOthersAfterARestart`, `runner.TestClaimIsMarkedAsRepeatedFromItsFirstFilesUntilARefusal`.
