@@ -18,7 +18,8 @@ each on a dropped branch under state versions 4 and 5, and fails for an operatio
 | RSA dealing, certification, assignment to JWTs | named | named | Four dealings for 16 members exceed the limit. A certification could be carried like an extra root, and is not yet. |
 | Fingerprint of a dealing that the lost entries add | | named | The set has no bound. A kept dealing has its fingerprint from its addition. |
 | Ring of forgotten certificates | | emptied if the lost entries finished a replacement of the root | Otherwise the kept ring is right for the kept certificates, and the lost ones are revoked. |
-| Operators, groups, tokens, revocations | named | named | They have no bound. |
+| Revocations, changes of operators and groups | named | [the latest survive](revocations-after-a-loss.md) | They have no bound. |
+| New operators, groups and tokens | named | named | Their loss grants nothing. |
 
 Version 4 cannot record more: replicas of 717bba9d must parse the record, and the replay of a lossless recovery compares it with
 the state's. The new fields are behind markers, so a record without them has its earlier encoding.

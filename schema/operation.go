@@ -43,6 +43,9 @@ var operations = wire.NewUnion(map[uint8]Operation{
 	80: &AddRSARoot{}, 81: &CertifyRSARoot{}, 82: &ActivateRSARoot{}, 83: &RetireRSARoot{}, 84: &AcknowledgeRSAShare{}, 85: &EnableJWTKey{}, 86: &IssueJWT{},
 })
 
+// WireOperation codes the tag and the fields of operation.
+func WireOperation(c *Codec, operation *Operation) { operations.Code(c, operation) }
+
 // ListOperationNames returns the names of the types of Operation, in ascending order.
 func ListOperationNames() []string { return operations.ListTypeNames() }
 

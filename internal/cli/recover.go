@@ -186,5 +186,13 @@ func describeRecovery(plan *schema.RecoveryPlan) string {
 		description, _ := describeOperation(operation)
 		lines = append(lines, "keep in force: "+description)
 	}
+	repeated, err := state.ListRepeatedOperations(plan)
+	if err != nil {
+		lines = append(lines, fmt.Sprintf("DO NOT SIGN: this program cannot read the revocations: %v", err))
+	}
+	for _, operation := range repeated {
+		description, _ := describeOperation(operation)
+		lines = append(lines, "repeat from the lost entries: "+description)
+	}
 	return strings.Join(lines, "\n")
 }

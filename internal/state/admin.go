@@ -35,7 +35,8 @@ func (t *transaction) planAdminRequest(request *VerifiedRequest) (effect, *schem
 	}
 	switch o := request.Operation.(type) {
 	case *schema.SetOperator:
-		return t.planSetOperator(request, o)
+		apply, refusal := t.planSetOperator(request, o)
+		return t.withRecording(o, apply), refusal
 	case *schema.SetAdmins:
 		return t.planSetAdmins(request, o)
 	case *schema.SetParameters:

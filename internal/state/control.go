@@ -16,7 +16,7 @@ import (
 // recoveryStateVersion is the version to which a recovery raises an earlier one.
 const recoveryStateVersion = 4
 
-// A keyState is the content of ControlRecord.KeyState. It has no log index, since it may be adopted by another branch.
+// A keyState is the content of ControlRecord.KeyState. It may be adopted by another branch of the log.
 type keyState struct {
 	// Roots has no Sequence, no ExtraRoots and no Bundle.Version. Its Rotation has only the Delay.
 	Roots rootSet
@@ -40,10 +40,19 @@ type keyState struct {
 	RequiredRotations []schema.MemberID
 	// AcceptsLogLoss is that of Pending.
 	AcceptsLogLoss bool
+	// Revocations is nil without Rules.RepeatsLostRevocations. It is the only field with log indexes.
+	Revocations *revocationHistory
 }
 
 func (k *keyState) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
+	hasRevocations := k.Revocations != nil
+	if c.Marker(&hasRevocations, "\xf9"); hasRevocations {
+		if k.Revocations == nil {
+			k.Revocations = new(revocationHistory)
+		}
+		k.Revocations.Wire(c)
+	}
 	c.Marker(&k.AcceptsLogLoss, "\xfa")
 	wire.MarkedList(c, &k.RequiredRotations, "\xfb", func() { wire.List(c, &k.RequiredRotations, schema.MaxMembers) })
 	wire.MarkedList(c, &k.RetiringRSARoots, "\xfc", func() { wire.List(c, &k.RetiringRSARoots, schema.MaxRSARoots) })
@@ -59,10 +68,10 @@ func (k *keyState) Wire(c *wire.Codec) {
 }
 
 // encode returns at most schema.MaxKeyStateLength bytes. To fit, it replaces the largest extra roots of k with their hashes,
-// and then evicts the oldest retired roots, as a full bundle does.
+// then evicts the oldest retired roots, as a full bundle does, and then the oldest revocations.
 func (k *keyState) encode() []byte {
 	encoded := wire.Marshal(k)
-	for len(encoded) > schema.MaxKeyStateLength && (k.evictExtraRoot() || k.Roots.evictRetiredRoot()) {
+	for len(encoded) > schema.MaxKeyStateLength && (k.evictExtraRoot() || k.Roots.evictRetiredRoot() || k.Revocations.evictOldest()) {
 		encoded = wire.Marshal(k)
 	}
 	return encoded
@@ -81,7 +90,7 @@ func (k *keyState) evictExtraRoot() bool {
 	return true
 }
 
-// BuildControl returns the control record. Ordinary requests, CRLs and the steps of a ceremony do not change it.
+// BuildControl returns the control record. Requests of hosts, CRLs and the steps of a ceremony do not change it.
 func (v *View) BuildControl() *schema.ControlRecord {
 	return &schema.ControlRecord{
 		Members: v.cluster.Membership.Members, Authority: v.cluster.Membership.Authority, Admins: v.cluster.Admins,
@@ -129,6 +138,9 @@ func (v *View) buildKeyState() *keyState {
 			}
 		}
 	}
+	if v.cluster.getRules().RepeatsLostRevocations {
+		keys.Revocations = loadRevocationHistory(v.records)
+	}
 	for _, key := range keys.Roots.RSAKeys {
 		keys.RSARoots = append(keys.RSARoots, key.Issuer.Root)
 	}
@@ -154,6 +166,9 @@ func parseControl(control *schema.ControlRecord) (*keyState, error) {
 	err := wire.Unmarshal(control.KeyState, keys)
 	if err == nil {
 		err = errors.Join(checkControlMembers(control, &keys.Pending), control.Admins.Validate(), control.Parameters.Validate(), keys.checkRanges(), keys.checkExtraRoots())
+	}
+	if err == nil {
+		_, err = keys.Revocations.decodeRevocations()
 	}
 	if err == nil {
 		err = keys.checkKeys(control)

@@ -36,6 +36,7 @@ func TestEveryKeyStateFitsWithoutItsRetiredRoots(t *testing.T) {
 	keys := new(keyState)
 	wire.Generate(keys, wire.GenerateOptions{MaxLength: wiretest.MaxMeasuredLength})
 	keys.Roots.RSAKeys, keys.Roots.Bundle = nil, schema.Bundle{Roots: keys.Roots.Bundle.Roots[:schema.MaxSigningRoots]}
+	keys.Revocations = new(revocationHistory)                                     // encode can evict each element
 	keys.ExtraRoots = nil                                                         // encode can replace each with one of ExtraRootHashes
 	if encoded, _ := wire.Encode(keys); len(encoded) > schema.MaxKeyStateLength { // The generated value is invalid.
 		t.Errorf("the largest key state has %d bytes, expected at most %d", len(encoded), schema.MaxKeyStateLength)

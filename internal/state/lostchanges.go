@@ -7,16 +7,15 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+const revocationsText = "revocations of certificates, instances, hosts and tokens, and changes and removals of operators and groups"
+
 // ListLostChanges describes each kind of change that plan undoes if the lost entries have one. The effect of every other
 // operation of the admins is in plan.Control. The list is empty for a lossless plan.
 func ListLostChanges(plan *schema.RecoveryPlan) []string {
 	if !plan.AcceptsLoss() {
 		return nil
 	}
-	changes := []string{
-		"revocations of certificates, instances, hosts and tokens",
-		"changes of operators and groups, new tokens, enrolments, and changes of instances and endpoints",
-	}
+	changes := []string{"new operators, groups and tokens, enrolments, and changes of instances and endpoints, with the revocations by moves"}
 	rules := GetRules(plan.Control.Parameters.StateVersion)
 	if !rules.RecoversByLink {
 		changes = append(changes, "changes of the parameters, root rotations, the CRL URL and extra roots, "+
@@ -27,7 +26,13 @@ func ListLostChanges(plan *schema.RecoveryPlan) []string {
 	}
 	keys := new(keyState)
 	if err := wire.Unmarshal(plan.Control.KeyState, keys); err != nil {
-		return append(changes, fmt.Sprintf("any change of the roots, whose record this program cannot read: %v", err))
+		return append(changes, fmt.Sprintf("any revocation or change of the roots, whose record this program cannot read: %v", err))
+	}
+	switch history := keys.Revocations; {
+	case history == nil:
+		changes = append(changes, revocationsText)
+	case history.FirstIndex > plan.Kept.Size:
+		changes = append(changes, fmt.Sprintf("%s, before entry %d", revocationsText, history.FirstIndex))
 	}
 	for _, hash := range keys.ExtraRootHashes {
 		changes = append(changes, fmt.Sprintf("the addition and the new CRLs of the extra root with SHA-256 %x", hash[:]))

@@ -54,13 +54,62 @@ func listLossScenarios() map[string]lossScenario {
 	extraRootText := fmt.Sprintf("extra root with SHA-256 %x", sha256.Sum256(extraRoot.Certificate))
 	largeRoot := schema.ExtraRoot{Name: "large", Certificate: []byte("large"), RevocationList: make([]byte, schema.MaxExtraRevocationListLength)}
 	largeRootText := fmt.Sprintf("extra root with SHA-256 %x", sha256.Sum256(largeRoot.Certificate))
+	var certificateIndex int64
+	issue := func(h *harness) { certificateIndex = h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:1"))) }
+	observeRevocations := func(v *View) any {
+		target, _ := loadInstance(v.records, makeName("a"))
+		holder, _ := loadHost(v.records, "h1")
+		webGroup, _ := loadGroup(v.records, "web")
+		var revokedTokenCount int
+		for _, value := range v.records.Subtree(kindToken.prefix()).All() {
+			if decodeRecord[token](value).Revoked {
+				revokedTokenCount++
+			}
+		}
+		_, isListed := v.records.Get(kindRevocation.orderedKey(certificateIndex))
+		return []any{target.Host, target.Address, target.Revoked, isListed, holder.Revoked, revokedTokenCount, webGroup.Services, webGroup.Deleted}
+	}
+	revocation := func(makeOperation func(*harness) schema.Operation) lossScenario {
+		return lossScenario{issue, makeOperation, observeRevocations, revocationsText, ""}
+	}
+	revokeCertificate := func(keepsInstance bool) lossScenario {
+		return revocation(func(h *harness) schema.Operation {
+			status, _ := h.getView().FindInstance(makeName("a"))
+			return &schema.RevokeCertificate{Name: makeName("a"), Index: status.CertificateIndex, KeepInstance: keepsInstance}
+		})
+	}
+	changeOperator := func(keyLabel string, services ...string) lossScenario {
+		return lossScenario{func(h *harness) {
+			h.accept(h.signAsAdmins(&schema.SetOperator{Operator: "ops", Key: h.deriveKey("ops"), Services: []string{"web", "db"}}))
+		}, func(h *harness) schema.Operation {
+			return &schema.SetOperator{Operator: "ops", Key: h.deriveKey(keyLabel), Services: services}
+		}, func(v *View) any {
+			record, _ := loadRecord[operator](v.records, kindOperator.nameKey("ops"))
+			return []any{record.Key, record.Scope, loadPrincipal(v.records, record.Key).Role}
+		}, revocationsText, ""}
+	}
 	return map[string]lossScenario{
+		"certificate":              revokeCertificate(true),
+		"certificate and instance": revokeCertificate(false),
+		"instance":                 revocation(constant(&schema.RevokeInstance{Name: makeName("a")})),
+		"host":                     revocation(constant(&schema.RevokeHost{Host: "h1"})),
+		"host and tokens":          revocation(constant(&schema.RevokeHostAndTokens{RevokeHost: schema.RevokeHost{Host: "h1"}})),
+		"token":                    revocation(func(h *harness) schema.Operation { return &schema.RevokeToken{TokenKey: h.deriveKey("token")} }),
+		"narrowed group":           revocation(constant(&schema.SetGroup{Group: "web", Grant: makeGrant("web-api")})),
+		"deleted group":            revocation(constant(&schema.DeleteGroup{Group: "web"})),
+		"new group":                {nil, constant(&schema.SetGroup{Group: "new", Grant: makeGrant("db")}), func(v *View) any {
+			_, exists := loadGroup(v.records, "new")
+			return exists
+		}, "new operators, groups", "new operators, groups"},
+		"narrowed operator":        changeOperator("ops", "web"),
+		"new key of an operator":   changeOperator("next", "web", "db"),
+		"removed operator":         changeOperator("ops"),
 		"operator": {nil, func(h *harness) schema.Operation {
 			return &schema.SetOperator{Operator: "new", Key: h.deriveKey("new"), Services: []string{"web"}}
 		}, func(v *View) any {
 			_, exists := loadRecord[operator](v.records, kindOperator.nameKey("new"))
 			return exists
-		}, "changes of operators", "changes of operators"},
+		}, "new operators", "new operators"},
 		"admins": {nil, func(h *harness) schema.Operation {
 			return &schema.SetAdmins{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{h.deriveKey("admin4")}}}
 		}, func(v *View) any { return *v.Admins() }, "", ""},
@@ -112,12 +161,8 @@ func listLossScenarios() map[string]lossScenario {
 
 func TestEveryAdminOperationSurvivesALossOrIsNamedAsLost(t *testing.T) {
 	t.Parallel()
-	// The operations of operators, which the admins may sign too, are always lost. The value is a part of ListLostChanges.
-	lostTexts := map[string]string{
-		"SetGroup": "groups", "DeleteGroup": "groups", "CreateToken": "new tokens", "RevokeToken": "hosts and tokens", "RevokeHostAndTokens": "hosts and tokens",
-		"RevokeHost": "hosts and tokens", "RevokeCertificate": "revocations of certificates", "RevokeInstance": "revocations of certificates, instances",
-		"Deregister": "instances and endpoints", "Release": "instances and endpoints",
-	}
+	// These operations of operators, which the admins may sign too, are always lost. The value is a part of ListLostChanges.
+	lostTexts := map[string]string{"CreateToken": "new operators, groups and tokens", "Deregister": "instances and endpoints", "Release": "instances and endpoints"}
 	// Only hosts and members sign these.
 	coveredNames := strings.Fields(`Issue IssueJWT Register Enroll RotateHostKey RenewEnrolment MarkHostUp MarkSenderUp OpenIncarnation CancelRequest
 		RenewTransport RotateSigningKey KeyCeremony PublishAuthority RequestResharing RecordLoss RestoreSharing ReportLostLifetime MarkHostsDown

@@ -50,6 +50,8 @@ const (
 	kindForgottenHead recordKind = 48
 	kindForgottenPage recordKind = 49
 
+	kindRevocationHistory recordKind = 52
+
 	kindKeyActivity recordKind = 56
 )
 
@@ -96,6 +98,8 @@ func newRecord(kind recordKind) wire.Message {
 		return new(queuedUpdate)
 	case kindIndexBlock:
 		return new(indexBlock)
+	case kindRevocationHistory:
+		return new(revocationHistory)
 	case kindForgottenHead:
 		return new(forgottenHead)
 	case kindForgottenPage:

@@ -112,6 +112,7 @@ func (t *transaction) adoptPlan(plan *schema.RecoveryPlan, keys *keyState) {
 		t.adoptRoots(keys)
 		t.adoptRSAStatuses(keys)
 		t.adoptSharing(keys)
+		t.adoptRevocations(plan, keys.Revocations)
 	}
 	if plan.AcceptsLoss() {
 		t.cluster.Loss.KeptSize, t.cluster.Loss.LostSize = plan.Kept.Size, max(t.cluster.Loss.LostSize, plan.LostSize)

@@ -160,7 +160,8 @@ func (t *transaction) planOperation(request *VerifiedRequest, target *instance) 
 		return t.planRenewEnrolment(request)
 	case *schema.SetGroup, *schema.DeleteGroup, *schema.CreateToken, *schema.RevokeToken,
 		*schema.RevokeCertificate, *schema.RevokeInstance, *schema.RevokeHost, *schema.RevokeHostAndTokens:
-		return t.planOperatorRequest(request)
+		apply, refusal := t.planOperatorRequest(request)
+		return t.withRecording(o, apply), refusal
 	case *schema.RenewTransport:
 		return t.planRenewTransport(request, o)
 	case *schema.RotateSigningKey:

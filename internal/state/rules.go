@@ -142,6 +142,8 @@ type Rules struct {
 
 	// The control record has the extra roots, the statuses of RSA roots, the required rotations and ChangeMembership.AcceptsLogLoss.
 	RecordsAdminDecisions bool `since:"5"`
+	// The control record has the latest revocations and changes of grants and scopes, and a recovery repeats the lost ones.
+	RepeatsLostRevocations bool `since:"5"`
 
 	// State version 5: limits of the encoding.
 
@@ -195,6 +197,9 @@ func (t *transaction) migrateState(previous, next *Rules) {
 	}
 	if previous.TalliesLosses && !next.TalliesLosses {
 		cluster.clearLossTallies()
+	}
+	if next.RepeatsLostRevocations && !previous.RepeatsLostRevocations {
+		t.storeRevocationHistory(&revocationHistory{FirstIndex: t.getNextIndex()})
 	}
 	if next.KeepsModulusFingerprints && !previous.KeepsModulusFingerprints {
 		for _, key := range cluster.getRoots().RSAKeys {

@@ -157,6 +157,7 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 		}
 		m.applyRequest(r, s.seal.age, quorum)
 	}
+	m.repeatRevocations(s)
 	if m.stateVersion > 1 {
 		m.revocationListIndex = max(m.revocationListIndex, s.revocationListIndex)
 		if s.withdrawsList() && m.revocationListIndex > 0 {
@@ -164,7 +165,9 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 		}
 	}
 	m.applyLapses(s.seal.age)
-	m.updateQueuedEndpoints(s.size - 1)
+	if s.recovery == nil {
+		m.updateQueuedEndpoints(s.size - 1)
+	}
 	m.settleIncarnations(s.size - int64(len(s.entries)))
 	m.age = s.seal.age
 	return err

@@ -20,6 +20,8 @@ type recoveryPlan struct {
 	others                       []*membership
 	admins                       admins
 	parameters                   parameters
+	// revocations are those of the lost entries, which the first slot of the recovery repeats.
+	revocations []*request
 }
 
 func (d *decoder) readRecoveryPlan() *recoveryPlan {
@@ -29,7 +31,8 @@ func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	epoch := d.readUnsigned(8)
 	p.keptSize, _, p.lostSize, _, p.replacesRoot = d.readInt64(), d.readHash(), d.readInt64(), d.readInt64(), d.readPresence()
 	p.next, p.admins, p.parameters = d.readMembersAndAuthority(epoch+1), d.readAdmins(), d.readParameters()
-	_, _, _ = d.readFixed(2), d.readBytes(32768), d.readInt64()
+	_, keyState, _ := d.readFixed(2), &decoder{input: d.readBytes(32768)}, d.readInt64()
+	p.revocations = slices.DeleteFunc(keyState.readRevocations(), func(r *request) bool { return r.index < p.keptSize })
 	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2 + 32) })
 	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2) })
 	p.others = readList(d, 2, func(d *decoder) *membership {
@@ -40,6 +43,34 @@ func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	}
 	p.encoded = d.getBytesSince(start)
 	return p
+}
+
+// readRevocations reads the start of a key state. The members have checked it, so it returns no error.
+func (d *decoder) readRevocations() (revocations []*request) {
+	if d.readVersion(); !d.readPrefix(0xf9) {
+		return nil
+	}
+	d.readInt64()
+	for list := (&decoder{input: d.readBytes(16384)}); len(list.input) > 0 && list.err == nil; {
+		element := &decoder{input: list.readFixed(int(list.readUnsigned(2)))}
+		r := &request{index: element.readInt64(), tag: element.readUnsigned(1)}
+		element.readOperation(r)
+		revocations = append(revocations, r)
+	}
+	return revocations
+}
+
+// repeatRevocations applies those of a recovery whose first slot is s.
+func (m *nameModel) repeatRevocations(s slot) {
+	if s.recovery == nil || s.entries[0].index != s.recovery.keptSize {
+		return
+	}
+	for _, lost := range s.recovery.revocations {
+		if repeated := *lost; repeated.tag != tagSetGroup || len(m.grants[repeated.subject].services) > 0 {
+			repeated.index = s.size - 1
+			m.applyRequest(&repeated, s.seal.age, 0)
+		}
+	}
 }
 
 // getStartSize returns the size of the padded log.

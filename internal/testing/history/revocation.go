@@ -93,6 +93,14 @@ func (c *checker) checkRevocationLists() {
 	}
 }
 
+// isRevocationRepeated reports whether a recovery has repeated the revocation of serial, and none has replaced the root.
+func (c *checker) isRevocationRepeated(serial int64) bool {
+	return !slices.ContainsFunc(c.chain.recoveries, func(r *signedRecovery) bool { return r.replacesRoot }) &&
+		slices.ContainsFunc(c.chain.recoveries, func(r *signedRecovery) bool {
+			return slices.ContainsFunc(r.revocations, func(lost *request) bool { return lost.tag == tagRevokeCertificate && lost.revokedIndex == serial })
+		})
+}
+
 func verifyListIsLogged(list *x509.RevocationList, r receipt) error {
 	e, err := r.verifyEntry()
 	if err != nil {
@@ -110,7 +118,7 @@ func (c *checker) checkListedSerials(o *observation, list *x509.RevocationList, 
 		switch revocation := certificate.revocation; {
 		case revocation == nil && certificate.loss == nil && isListed[serial] && !certificate.isRevokedBy(corrections, serial, list):
 			c.recordResult(Revocation, o, fmt.Errorf("CRL %v lists serial number %d, which no client has revoked", list.Number, serial))
-		case revocation == nil || revocation.Error != "" || revocation.loss != nil:
+		case revocation == nil || revocation.Error != "" || revocation.loss != nil && !c.isRevocationRepeated(serial):
 		case o.Start.Sub(revocation.End) <= maxStaleness+c.ClockTolerance || certificate.notAfter.Before(list.ThisUpdate):
 		case isListed[serial]:
 			c.recordResult(Revocation, o, nil)

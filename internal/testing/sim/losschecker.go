@@ -73,6 +73,9 @@ func (k *checker) checkDroppedEntries(dropped *branch, entries []schema.Entry, i
 		if request := schema.RequestOf(entry); request != nil {
 			isDropped[request.ID(genesis)] = true
 		}
+		if revocation, isRevocation := getOperation(entry).(*schema.RevokeCertificate); isRevocation && !isRevoked[revocation.Index] && k.recordsRevocations() && !k.isRootReplacedAfter(revocation.Index) {
+			c.violate("the CRL lacks certificate %d, which the lost entry %d has revoked", revocation.Index, index)
+		}
 		switch {
 		case index >= int64(len(entries)):
 			c.violate("the log has %d entries, so the dropped index %d will be used again", len(entries), index)
@@ -87,6 +90,11 @@ func (k *checker) checkDroppedEntries(dropped *branch, entries []schema.Entry, i
 			k.cluster.violate("entry %d repeats a %T of the dropped branch", index, request.Operation)
 		}
 	}
+}
+
+// recordsRevocations reports whether the control record has had the revocations from the genesis on.
+func (k *checker) recordsRevocations() bool {
+	return state.GetRules(k.cluster.Genesis.Parameters.StateVersion).RepeatsLostRevocations
 }
 
 // findForkIndex returns the number of entries that other shares with the canonical log.
@@ -114,9 +122,16 @@ func (k *checker) listDroppedRequests() (requests []*schema.Request) {
 	return requests
 }
 
-// checkRevocationsAreSigned requires that a loss revokes no certificate of the canonical log.
+// checkRevocationsAreSigned requires that a loss revokes no certificate of the canonical log that no branch has revoked.
 func (k *checker) checkRevocationsAreSigned(entries []schema.Entry, isRevoked map[int64]bool) {
 	isRequested := map[int64]bool{}
+	for _, dropped := range k.branches {
+		for _, entry := range k.parseEntries(dropped.entries[k.findForkIndex(dropped):]) {
+			if revocation, isRevocation := getOperation(entry).(*schema.RevokeCertificate); isRevocation && k.recordsRevocations() {
+				isRequested[revocation.Index] = true
+			}
+		}
+	}
 	for index, entry := range slices.Backward(entries) {
 		switch operation := getOperation(entry).(type) {
 		case *schema.RevokeCertificate:

@@ -385,3 +385,24 @@ func TestControlRecordOfOneParticipantNeedsTheAdminsChoice(t *testing.T) {
 	recoverCluster(t, cluster, options)
 	requireRecovered(t, workload, 0)
 }
+
+func TestSignedLossKeepsARevocation(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	agent := startAgent(t, cluster, "h0")
+	serial := agent.identities[agent.Name].GetCredential().Receipt.Index
+	agent.Crash()
+	require(t, cluster.RunFor(1500*time.Millisecond))
+	restoreBackup := createLogBackup(t, cluster.Replicas[0])
+	name := schema.InstanceName{Service: agent.Service, Instance: agent.Name}
+	require(t, workload.Administer(&schema.RevokeCertificate{Name: name, Index: serial, KeepInstance: true}))
+	require(t, cluster.RunFor(1500*time.Millisecond))
+	if !isRevoked(t, cluster.Replicas[0], serial) {
+		t.Fatalf("the CRL lacks serial number %d before the loss", serial)
+	}
+	restoreBackup(cluster.Replicas...)
+	recoverCluster(t, cluster, acceptLoss())
+	requireRecovered(t, workload, 2)
+	if !isRevoked(t, cluster.Replicas[0], serial) {
+		t.Errorf("the CRL lacks serial number %d after the loss", serial)
+	}
+}

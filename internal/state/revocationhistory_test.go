@@ -1,0 +1,158 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/lomafreight/septet/internal/base/wire"
+	"github.com/lomafreight/septet/schema"
+)
+
+func TestLossKeepsTheRevocationOfAHostWhoseEnrolmentItLoses(t *testing.T) {
+	t.Parallel()
+	h, dropped := newBranches(t)
+	for _, branch := range []*harness{h, dropped} {
+		branch.accept(branch.signAsAdmins(branch.makeToken("single", "web", 1)))
+	}
+	dropped.accept(dropped.signEnroll("single", "h3", "h3"))
+	dropped.accept(dropped.signAsAdmins(&schema.RevokeHost{Host: "h3"}))
+	h.recoverFrom(dropped)
+	h.refuse(schema.Unauthorized, "has been revoked", h.signEnroll("single", "other", "other"))
+	h.refuse(schema.Unauthorized, "host h3 was revoked", h.signEnroll("token", "h3", "next"))
+	h.accept(h.signAsAdmins(h.makeToken("later", "web", 1)))
+	h.accept(h.signEnroll("later", "h3", "next"))
+}
+
+func TestLossKeepsTheBlockOfAnInstanceWhoseLeaseItLoses(t *testing.T) {
+	t.Parallel()
+	h, dropped := newBranches(t)
+	dropped.accept(dropped.sign("h1", makeIssue("a", "")))
+	serial := dropped.accept(dropped.sign("h1", makeIssue("b", "")))
+	dropped.accept(dropped.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}), dropped.signAsAdmins(&schema.RevokeCertificate{Name: makeName("b"), Index: serial}))
+	h.recoverFrom(dropped)
+	h.advanceWithRenewals(2 * schema.MaxValidity)
+	for _, instance := range []string{"a", "b"} {
+		h.refuse(schema.Unauthorized, "revoked", h.sign("h1", makeIssue(instance, "")))
+	}
+}
+
+func TestRepeatedRevocationsRemoveEndpointsAndRelays(t *testing.T) {
+	t.Parallel()
+	h, dropped := newBranches(t)
+	for _, branch := range []*harness{h, dropped} {
+		branch.accept(branch.signWebGrant("web-*", schema.RelayGrant))
+		branch.accept(branch.sign("h2", branch.makeRelayRegistration("h2")), branch.sign("h2", makeIssue("b", "10.0.0.2:1")), branch.sign("h2", makeIssue("c", "10.0.0.2:2")))
+		issue := makeIssue("a", "10.0.0.1:1")
+		issue.Incarnation = branch.startAgent("h1").id
+		branch.accept(branch.sign("h1", issue))
+	}
+	dropped.accept(dropped.signAsAdmins(&schema.RevokeHost{Host: "h1"}), dropped.signAsAdmins(&schema.RevokeInstance{Name: makeName("b")}), dropped.signWebGrant("web-*"))
+	h.applyRecovery(h.planRecovery(dropped))
+	h.requireNoError(h.machine.CheckInvariants())
+	h.requireAddresses("web-shop", "10.0.0.2:2")
+	h.requireRelay("h2", false)
+	h.resume()
+	requireEqual(t, "number of incarnations", h.countRecordsOfKinds(kindIncarnation), 0)
+	h.requireModelAgrees()
+}
+
+func TestLossRepeatsNoRevocationThatItKeeps(t *testing.T) {
+	t.Parallel()
+	h, dropped := newBranches(t)
+	for _, branch := range []*harness{h, dropped} {
+		branch.accept(branch.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+		branch.accept(branch.signAsAdmins(branch.makeToken("later", "web", 1)))
+		branch.accept(branch.signEnroll("later", "h1", "next"))
+	}
+	dropped.accept(dropped.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
+	operations, err := ListRepeatedOperations(h.planRecovery(dropped))
+	h.requireNoError(err)
+	requireEqual(t, "number of repeated operations", len(operations), 1)
+	h.recoverFrom(dropped)
+	h.accept(h.sign("next", makeIssue("a", "")))
+	h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("b", "")))
+}
+
+func TestRevocationSurvivesTwoLosses(t *testing.T) {
+	t.Parallel()
+	h, first := newBranches(t)
+	second := newServingHarness(t)
+	first.accept(first.sign("h2", makeIssue("a", "")))
+	first.accept(first.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	second.recoverFrom(first)
+	h.recoverFrom(second)
+	h.refuse(schema.Unauthorized, "revoked", h.sign("h1", makeIssue("b", "")))
+}
+
+func TestLossNamesTheRevocationsBeforeTheRaiseAsLost(t *testing.T) {
+	t.Parallel()
+	h, dropped := newBranches(t, useVersion4)
+	dropped.accept(dropped.signAsAdmins(&schema.RevokeHost{Host: "h1"}))
+	raiseIndex := dropped.accept(dropped.signParameters(useLatestVersion), dropped.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
+	changes := strings.Join(ListLostChanges(h.planRecovery(dropped)), "\n")
+	requireEqual(t, "the request names the earlier revocations", strings.Contains(changes, fmt.Sprintf("%s, before entry %d", revocationsText, raiseIndex)), true)
+	h.recoverFrom(dropped)
+	h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("a", "")))
+}
+
+// loseHostRevocations enrols hostCount hosts, and loses their revocations. It returns the text of the lost changes.
+func loseHostRevocations(t *testing.T, hostCount int) (h *harness, names []string, changes string) {
+	h, dropped := newBranches(t)
+	for number := range hostCount {
+		names = append(names, fmt.Sprintf("host-%05d", number))
+	}
+	for _, branch := range []*harness{h, dropped} {
+		branch.accept(branch.signAsAdmins(branch.makeToken("many", "web", uint32(hostCount+1))))
+		var enrolments []*schema.Request
+		for _, name := range names {
+			enrolments = append(enrolments, branch.signEnroll("many", name, name))
+		}
+		branch.accept(enrolments...)
+	}
+	var revocations []*schema.Request
+	for _, name := range names {
+		revocations = append(revocations, dropped.signAsAdmins(&schema.RevokeHost{Host: name}))
+	}
+	dropped.accept(revocations...)
+	changes = strings.Join(ListLostChanges(h.planRecovery(dropped)), "\n")
+	h.recoverFrom(dropped)
+	return h, names, changes
+}
+
+func TestLossKeepsTheRevocationsOf500Hosts(t *testing.T) {
+	t.Parallel()
+	h, names, changes := loseHostRevocations(t, 500)
+	requireEqual(t, "the request names lost revocations", strings.Contains(changes, revocationsText), false)
+	for _, name := range names {
+		record, _ := loadHost(h.getView().records, name)
+		requireEqual(t, name+" is revoked", record.Revoked, true)
+	}
+}
+
+// The control record has room for the latest 16 KiB of revocations.
+func TestKnownBugLossUndoesTheOldestOfVeryManyRevocations(t *testing.T) {
+	t.Parallel()
+	h, names, changes := loseHostRevocations(t, 800)
+	requireEqual(t, "the request names lost revocations", strings.Contains(changes, revocationsText+", before entry"), true)
+	h.refuse(schema.Unauthorized, "revoked", h.sign(names[len(names)-1], makeIssue("a", "")))
+	if record, _ := loadHost(h.getView().records, names[0]); record.Revoked {
+		t.Error("the first revocation has outlived the loss, so the bug is fixed: invert this test, and remove the known issue")
+	}
+}
+
+func TestControlRecordWithAnInvalidRevocationIsRefused(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	for reason, edit := range map[string]func(*revocationHistory){
+		"truncated":         func(history *revocationHistory) { history.Encoded = []byte{0, 9, 1} },
+		"ends no authority": func(history *revocationHistory) { history.add(&recordedRevocation{Operation: &schema.RefreshShares{}}) },
+		"host name":         func(history *revocationHistory) { history.add(&recordedRevocation{Operation: &schema.RevokeHost{}}) },
+	} {
+		control, keys := h.getView().BuildControl(), h.getView().buildKeyState()
+		edit(keys.Revocations)
+		control.KeyState = wire.Marshal(keys)
+		_, err := CheckControl(h.genesis, control)
+		requireEqual(t, fmt.Sprintf("error %v has %q", err, reason), strings.Contains(fmt.Sprint(err), reason), true)
+	}
+}

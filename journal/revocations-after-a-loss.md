@@ -1,0 +1,32 @@
+# Revocations after a signed loss
+
+**Problem.** A recovery from an old mirror returned to a state in which a revoked host was enrolled and a revoked certificate valid.
+The admins had to remember and repeat each revocation, and the revoked host could renew until they did.
+
+| Option | Result |
+|---|---|
+| Members store the signed requests, and the plan has those that three report | Unsafe as a rule for the planner alone: two liars and two lagging members hide a confirmed entry from it. A signed request also proves too little and too much. Its operator may exist only in the lost entries, and a liar can add one that was refused. |
+| Members submit their stored requests after the recovery | No bound on their number. But the cluster serves the wrong state until a quorum has reported, which is why [the tallies](recovery-as-a-link.md) were deleted. |
+| **The state keeps the latest operations, and the control record has them** | Chosen. That record is already stored before each cosignature, protected against a rollback, and adopted in the first batch. A member that has joined by a snapshot has the list too. |
+
+**What is recorded.** Every operation that may end an authority: the five revocations, `DeleteGroup`, and `SetGroup` and `SetOperator` for an
+existing name. Telling a narrower grant from a wider one needs a rule for each field, and repeating a wider one is right too. Creations
+are not recorded, since they would evict revocations.
+
+**What a recovery repeats.** Each element whose index is not in the kept tree, with the admins' scope, on the kept state.
+
+| The lost entries also had | The recovery |
+|---|---|
+| The enrolment of the revoked host | stores a tombstone, which bars every earlier token for that name. It revokes each token of the host that was unusable after the revocation, since the loss returns its uses. |
+| The lease of the revoked instance | stores a blocked tombstone for the recorded host. |
+| The creation of the group or operator | does nothing. |
+| Indexes beyond the padding, after a loss of unknown size | lowers them, or a later recovery would repeat them on a host that has since enrolled again. |
+
+**Limit.** The list has 16 KiB, since the plan must fit in one entry of 64 KiB. The revocation of a host with a name of 10 characters takes
+24 bytes, or 32 with a token. The list records from which index on it is complete, and the request names the rest as lost.
+Any operator can fill it with repeated revocations, which the request then shows. `state.TestKnownBugLossUndoesTheOldestOfVeryManyRevocations` has that remainder.
+The revocations by moves are not recorded, since the recovery returns the instance to the host that had it.
+
+**Cost.** Each batch with such an operation rewrites the record in every key directory, with one fsync, and 16 KiB of the state. A recovery link
+grows by up to 16 KiB, and leaves that much less for extra roots. A revocation that is in flight at the outage is now a change of the control
+record, so it can require `--control-from`.
