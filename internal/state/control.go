@@ -91,10 +91,13 @@ func (k *keyState) evictExtraRoot() bool {
 }
 
 // BuildControl returns the control record. Requests of hosts, CRLs and the steps of a ceremony do not change it.
-func (v *View) BuildControl() *schema.ControlRecord {
+func (v *View) BuildControl() *schema.ControlRecord { return v.buildControl(v.records) }
+
+// buildControl takes the records, since the base of a transaction may lack its tries.
+func (v *View) buildControl(records recordSource) *schema.ControlRecord {
 	return &schema.ControlRecord{
 		Members: v.cluster.Membership.Members, Authority: v.cluster.Membership.Authority, Admins: v.cluster.Admins,
-		Parameters: v.cluster.Parameters, LastMemberID: v.cluster.LastMemberID, KeyState: v.buildKeyState().encode(),
+		Parameters: v.cluster.Parameters, LastMemberID: v.cluster.LastMemberID, KeyState: v.buildKeyState(records).encode(),
 	}
 }
 
@@ -117,7 +120,7 @@ type ControlVersion struct {
 // GetControlVersion takes constant time.
 func (v *View) GetControlVersion() ControlVersion { return ControlVersion{v.cluster, v.ceremony} }
 
-func (v *View) buildKeyState() *keyState {
+func (v *View) buildKeyState(records recordSource) *keyState {
 	keys := &keyState{Roots: *v.cluster.getRoots(), Sharing: v.ceremony.Active, LastCeremonyID: v.ceremony.LastID, Pending: v.cluster.Pending}
 	recordsDecisions := v.cluster.getRules().RecordsAdminDecisions
 	for _, root := range keys.Roots.Bundle.ExtraRoots {
@@ -139,7 +142,7 @@ func (v *View) buildKeyState() *keyState {
 		}
 	}
 	if v.cluster.getRules().RepeatsLostRevocations {
-		keys.Revocations = loadRevocationHistory(v.records)
+		keys.Revocations = loadRevocationHistory(records)
 	}
 	for _, key := range keys.Roots.RSAKeys {
 		keys.RSARoots = append(keys.RSARoots, key.Issuer.Root)

@@ -36,7 +36,7 @@ func TestKeyStateEvictsRetiredRootsToFitInAControlRecord(t *testing.T) {
 	l.accept(l.signAsAdmins(&schema.SetDistributionPoint{URL: "http://crl.example.com/" + strings.Repeat("p", 100)}))
 	l.publishNextRoot(maxRotationDelay)
 	l.accept(l.signAsAdmins(&schema.ChangeMembership{Add: []schema.Member{l.makeLongestMember(), l.makeLongestMember()}}))
-	if length := len(wire.Marshal(l.getView().buildKeyState())); length <= schema.MaxKeyStateLength {
+	if length := len(wire.Marshal(l.getView().buildKeyState(l.getView().records))); length <= schema.MaxKeyStateLength {
 		t.Fatalf("the key state with every root has %d bytes, expected more than %d", length, schema.MaxKeyStateLength)
 	}
 	listRootIDs := func(roots *rootSet) (ids string) {

@@ -149,7 +149,7 @@ func TestControlRecordWithAnInvalidRevocationIsRefused(t *testing.T) {
 		"ends no authority": func(history *revocationHistory) { history.add(&recordedRevocation{Operation: &schema.RefreshShares{}}) },
 		"host name":         func(history *revocationHistory) { history.add(&recordedRevocation{Operation: &schema.RevokeHost{}}) },
 	} {
-		control, keys := h.getView().BuildControl(), h.getView().buildKeyState()
+		control, keys := h.getView().BuildControl(), h.getView().buildKeyState(h.getView().records)
 		edit(keys.Revocations)
 		control.KeyState = wire.Marshal(keys)
 		_, err := CheckControl(h.genesis, control)
