@@ -20,7 +20,7 @@ func codeOptionalIncarnation(c *Codec, id *IncarnationID) {
 }
 
 // codeUnlessZero codes marker and *value, or nothing for zero. The next field must not start with marker.
-func codeUnlessZero[T ~int64 | ~uint64](c *Codec, value *T, marker string, codeValue func(*Codec, *T)) {
+func codeUnlessZero[T ~int64 | ~uint64 | ~uint16](c *Codec, value *T, marker string, codeValue func(*Codec, *T)) {
 	isPresent := *value != 0
 	if c.Marker(&isPresent, marker); isPresent {
 		if codeValue(c, value); *value == 0 {

@@ -91,8 +91,10 @@ type RecoveryPlan struct {
 	ReplacesRoot bool          `json:"replaces_root"`
 	Control      ControlRecord `json:"control"`
 	// ControlSize is a log size at which Control was in force.
-	ControlSize int64              `json:"control_size"`
-	Learners    []RecoveredLearner `json:"learners"`
+	ControlSize int64 `json:"control_size"`
+	// ControlSource, unless 0, is the member on whose word the admins take Control. It needs state version 5.
+	ControlSource MemberID           `json:"control_source,omitempty"`
+	Learners      []RecoveredLearner `json:"learners"`
 	// Abandoned holds the members that take no part. They do not delete entries that the recovery loses.
 	Abandoned []MemberID `json:"abandoned"`
 	// OtherMembers holds the members of earlier plans, if those differ from the ended epoch's and from Control. The link
@@ -102,6 +104,7 @@ type RecoveryPlan struct {
 
 // Wire implements the canonical encoding.
 func (p *RecoveryPlan) Wire(c *Codec) {
+	codeUnlessZero(c, &p.ControlSource, "\xfe", wire.Uint16)
 	c.Version(FormatVersion)
 	wire.Uint64(c, &p.Generation)
 	wire.Uint64(c, &p.ParentGeneration)
@@ -174,6 +177,8 @@ func (p *RecoveryPlan) Validate() error {
 		return invalid.Errorf("recovery has the lost size %d, expected 0 or at least the kept size %d", p.LostSize, p.Kept.Size)
 	case p.ControlSize > p.GetMaxSize():
 		return invalid.Errorf("recovery has a control record of size %d, expected at most %d", p.ControlSize, p.GetMaxSize())
+	case p.ControlSource != 0 && (!p.AcceptsLoss() || !p.Control.HasReports()):
+		return invalid.Errorf("recovery takes its control record from member %d, which needs a loss and state version %d", p.ControlSource, reportedControlVersion)
 	case lostCount > MaxListedLoss && !p.ReplacesRoot:
 		return invalid.Errorf("recovery loses %d entries and keeps the root, expected at most the %d that a CRL lists", lostCount, MaxListedLoss)
 	}

@@ -244,6 +244,28 @@ func (c *Chain) VerifyExecutionReport(report *schema.ExecutionReport) error {
 	return nil
 }
 
+// VerifyControlReport checks that a member of the latest epoch has signed report for control in the latest generation.
+func (c *Chain) VerifyControlReport(report schema.ControlReport, control *schema.ControlRecord) error {
+	if member := c.Latest().ByID(report.Member); member == nil || !isValidSignature(member.SigningKey, report.Message(c.GetSigningDomain(), control), report.Signature) {
+		return invalid.Errorf("control report of member %d is invalid in epoch %d", report.Member, c.Epoch())
+	}
+	return nil
+}
+
+// VerifyControlProof checks that more than f members, or else plan.ControlSource, have seen plan.Control in force at plan.ControlSize or later.
+func (c *Chain) VerifyControlProof(plan *schema.RecoveryPlan, reports []schema.ControlReport) error {
+	reporters := map[schema.MemberID]bool{}
+	for _, report := range reports {
+		if report.Size >= plan.ControlSize && c.VerifyControlReport(report, &plan.Control) == nil {
+			reporters[report.Member] = true
+		}
+	}
+	if maxFaulty := c.Latest().MaxFaulty(); len(reporters) <= maxFaulty && !reporters[plan.ControlSource] {
+		return invalid.Errorf("%d members report the control record at size %d or later, expected more than %d", len(reporters), plan.ControlSize, maxFaulty)
+	}
+	return nil
+}
+
 // ListKeptTrees returns the trees that recoveries have kept, except those that a later one has dropped.
 func (c *Chain) ListKeptTrees() (trees []schema.Tree) {
 	for _, recovery := range c.recoveries {

@@ -37,7 +37,7 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&options.Abandoned, "abandon", nil, "recover without these `members` and their data")
 	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false, "lose the confirmed entries that no participating member holds")
 	command.Flags().BoolVar(&options.MayReplaceRoot, "replace-root", false, "end every current certificate if the loss is too long for the CRL")
-	command.Flags().StringVar(&options.ControlMember, "control-from", "", "take the members, admins, parameters and keys on the word of this `member`")
+	command.Flags().StringVar(&options.ControlMember, "control-from", "", "take the members, admins, parameters, keys and revocations on the word of this `member`")
 	return newSigningCommand(command, signing, func(ctx context.Context, s *session, keys []ed25519.PrivateKey, _ []string) error {
 		for i, name := range options.Abandoned {
 			options.Abandoned[i] = config.NormalizeName(strings.TrimSpace(name))
@@ -157,6 +157,9 @@ func describeRecovery(plan *schema.RecoveryPlan) string {
 		fmt.Sprintf("recover from the tree of size %d with root %s, and %s", plan.Kept.Size, plan.Kept.Root, describeLoss(plan)),
 		fmt.Sprintf("end epoch %d and start generation %d, with state version 4 or later", plan.Epoch, plan.Generation),
 	}
+	if plan.ControlSource != 0 {
+		lines = append(lines, fmt.Sprintf("TRUST %s, on whose word alone the members accept the members, admins, parameters, roots and revocations below", getMemberName(plan, plan.ControlSource)))
+	}
 	for _, change := range state.ListLostChanges(plan) {
 		lines = append(lines, "UNDO, if the lost entries have them: "+change)
 	}
@@ -178,19 +181,16 @@ func describeRecovery(plan *schema.RecoveryPlan) string {
 	}
 	lines = append(lines, fmt.Sprintf("admins: %d of %s", plan.Control.Admins.Threshold, plan.Control.Admins.Keys),
 		"parameters: "+config.SummarizeParameters(plan.Control.Parameters))
-	operations, err := state.ListRecordedOperations(&plan.Control)
+	recorded, err := state.ReadRecordedChanges(plan)
 	if err != nil {
-		lines = append(lines, fmt.Sprintf("DO NOT SIGN: this program cannot read the roots and the pending members: %v", err))
+		return strings.Join(append(lines, fmt.Sprintf("DO NOT SIGN: this program cannot read the roots, the pending members and the revocations: %v", err)), "\n")
 	}
-	for _, operation := range operations {
+	lines = append(lines, recorded.Keys...)
+	for _, operation := range recorded.InForce {
 		description, _ := describeOperation(operation)
 		lines = append(lines, "keep in force: "+description)
 	}
-	repeated, err := state.ListRepeatedOperations(plan)
-	if err != nil {
-		lines = append(lines, fmt.Sprintf("DO NOT SIGN: this program cannot read the revocations: %v", err))
-	}
-	for _, operation := range repeated {
+	for _, operation := range recorded.Repeated {
 		description, _ := describeOperation(operation)
 		lines = append(lines, "repeat from the lost entries: "+description)
 	}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -17,8 +19,9 @@ func TestDescriptionOfARecoveryNamesEachLoss(t *testing.T) {
 		"keep every confirmed entry":                                     func(*schema.RecoveryPlan) {},
 		"LOSE the entries 2 to 9":                                        func(p *schema.RecoveryPlan) { p.LostSize = 10 },
 		"LOSE any entry from index 2 on":                                 func(p *schema.RecoveryPlan) { p.LostSize = 2 },
-		"UNDO, if the lost entries have them: revocations":               func(p *schema.RecoveryPlan) { p.LostSize = 10 },
+		"UNDO, if the lost entries have them: any revocation":            func(p *schema.RecoveryPlan) { p.LostSize = 10 },
 		"UNDO, if the lost entries have them: changes of the parameters": func(p *schema.RecoveryPlan) { p.LostSize, p.Control.Parameters.StateVersion = 10, 3 },
+		"TRUST r3, on whose word":                                        func(p *schema.RecoveryPlan) { p.LostSize, p.ControlSource = 10, 3 },
 		"REPLACE THE ROOT":                                               func(p *schema.RecoveryPlan) { p.LostSize, p.ReplacesRoot = 10, true },
 		"continue without: r6, former member 9":                          func(p *schema.RecoveryPlan) { p.Abandoned = []schema.MemberID{6, 9} },
 		"let these vote again: r2":                                       func(p *schema.RecoveryPlan) { p.Learners = []schema.RecoveredLearner{{Member: 2}} },
@@ -50,6 +53,9 @@ func TestDescriptionOfARecoveryNamesTheAuthorityInItsKeyState(t *testing.T) {
 		if expected, _ := describeOperation(operation); !strings.Contains(text, expected) {
 			t.Errorf("the description is %q, expected %q", text, expected)
 		}
+	}
+	if expected := fmt.Sprintf("root 0: active, SHA-256 %x", sha256.Sum256(plan.Control.Authority.RootCertificate)); !strings.Contains(text, expected) {
+		t.Errorf("the description is %q, expected %q", text, expected)
 	}
 	plan.Control.KeyState = nil
 	if text := describeRecovery(plan); !strings.Contains(text, "DO NOT SIGN") {

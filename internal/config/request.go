@@ -26,9 +26,10 @@ type RequestFile struct {
 
 // A RecoveryRequest has the fields of the call that asks a member to sign a recovery.
 type RecoveryRequest struct {
-	Plan      schema.RecoveryPlan
-	Approvals []schema.Approval
-	Kept      schema.TreeProof
+	Plan           schema.RecoveryPlan
+	Approvals      []schema.Approval
+	Kept           schema.TreeProof
+	ControlReports []schema.ControlReport
 }
 
 // Wire implements wire.Message.
@@ -36,6 +37,7 @@ func (r *RecoveryRequest) Wire(c *wire.Codec) {
 	r.Plan.Wire(c)
 	wire.List(c, &r.Approvals, 2*schema.MaxAdmins)
 	r.Kept.Wire(c)
+	schema.WireControlReports(c, &r.ControlReports)
 	if c.Decoding() {
 		if err := r.Plan.Validate(); err != nil {
 			c.Fail(err)

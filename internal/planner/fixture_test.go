@@ -126,6 +126,7 @@ func (f *fixture) handleCall(r *fakeReplica, call protocol.Message) (protocol.Me
 		status := r.status
 		status.Epoch, status.Generation, status.Report = r.chain.Epoch(), r.chain.Generation(), schema.ExecutionReport{Member: r.ID, Trees: r.executed}
 		status.Report.Signature = schema.Sign(r.key, status.Report.Message(r.chain.GetSigningDomain()))
+		status.ControlSignature = schema.Sign(r.key, status.GetControlReport(r.ID).Message(r.chain.GetSigningDomain(), &status.Control))
 		return &status, nil
 	case *protocol.SignRecovery:
 		if r.signRefusal != nil {

@@ -129,6 +129,7 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 		return d
 	}
 	d.request = &protocol.SignRecovery{Plan: *plan, Kept: *held}
+	s.addControlProof(d.request, options.ControlMember)
 	d.isOptimal = d.claimed == held && len(d.warnings) == 0 && len(s.listSigners(plan)) == len(s.selectMembers(func(m *member) bool { return !m.isAbandoned }))
 	return d
 }
@@ -171,7 +172,7 @@ func (s *survey) selectControl(plan *schema.RecoveryPlan, controlMember string) 
 	getControlSize := func(status *protocol.RecoveryStatus) int64 { return status.ControlSize }
 	var selected *protocol.RecoveryStatus
 	for _, member := range s.listParticipants() {
-		group := s.selectParticipants(func(other *protocol.RecoveryStatus) bool { return other.Control.Equal(&member.status.Control) })
+		group := s.listControlReporters(&member.status.Control)
 		switch size := findConfirmedValue(s, group, getControlSize); {
 		case member.Name == controlMember:
 			selected, plan.ControlSize = member.status, member.status.ControlSize
@@ -192,9 +193,31 @@ func (s *survey) selectControl(plan *schema.RecoveryPlan, controlMember string) 
 	return nil
 }
 
+// listControlReporters returns the participants that report control, with a valid signature if it needs one.
+func (s *survey) listControlReporters(control *schema.ControlRecord) []*member {
+	return s.selectMembers(func(m *member) bool {
+		return m.isParticipant() && m.status.Control.Equal(control) && (!control.HasReports() || s.chain.VerifyControlReport(m.status.GetControlReport(m.ID), control) == nil)
+	})
+}
+
+// addControlProof names controlMember in the plan only if too few others confirm its record. A lossless plan needs
+// no such word, since each signer has the record in its own log.
+func (s *survey) addControlProof(request *protocol.SignRecovery, controlMember string) {
+	plan := &request.Plan
+	if !plan.Control.HasReports() {
+		return
+	}
+	for _, reporter := range s.listControlReporters(&plan.Control) {
+		request.ControlReports = append(request.ControlReports, reporter.status.GetControlReport(reporter.ID))
+	}
+	if source := s.chain.Latest().ByName(controlMember); source != nil && plan.AcceptsLoss() && s.chain.VerifyControlProof(plan, request.ControlReports) != nil {
+		plan.ControlSource = source.ID
+	}
+}
+
 func (s *survey) explainUnconfirmedControl(members []*member) *Error {
 	latest := slices.MaxFunc(members, func(a, b *member) int { return cmp.Compare(a.status.ControlSize, b.status.ControlSize) })
-	return newError(ControlNotConfirmed, members, "the members, admins, parameters or keys that %s have stored differ from those that %d members confirm, and the others are no quorum; "+
+	return newError(ControlNotConfirmed, members, "the members, admins, parameters, keys or revocations that %s have stored differ from those that %d members confirm, and the others are no quorum; "+
 		"start every member, or take the latest record with --control-from %s and check it with `septet request show`", formatNames(members), s.getMaxFaulty()+1, latest.Name)
 }
 

@@ -97,13 +97,13 @@ func listLossScenarios() map[string]lossScenario {
 		"token":                    revocation(func(h *harness) schema.Operation { return &schema.RevokeToken{TokenKey: h.deriveKey("token")} }),
 		"narrowed group":           revocation(constant(&schema.SetGroup{Group: "web", Grant: makeGrant("web-api")})),
 		"deleted group":            revocation(constant(&schema.DeleteGroup{Group: "web"})),
-		"new group":                {nil, constant(&schema.SetGroup{Group: "new", Grant: makeGrant("db")}), func(v *View) any {
+		"new group": {nil, constant(&schema.SetGroup{Group: "new", Grant: makeGrant("db")}), func(v *View) any {
 			_, exists := loadGroup(v.records, "new")
 			return exists
 		}, "new operators, groups", "new operators, groups"},
-		"narrowed operator":        changeOperator("ops", "web"),
-		"new key of an operator":   changeOperator("next", "web", "db"),
-		"removed operator":         changeOperator("ops"),
+		"narrowed operator":      changeOperator("ops", "web"),
+		"new key of an operator": changeOperator("next", "web", "db"),
+		"removed operator":       changeOperator("ops"),
 		"operator": {nil, func(h *harness) schema.Operation {
 			return &schema.SetOperator{Operator: "new", Key: h.deriveKey("new"), Services: []string{"web"}}
 		}, func(v *View) any {

@@ -102,6 +102,7 @@ func (t *transaction) padLog(first schema.Entry, endSize int64) bool {
 // adoptPlan makes every change of a recovery but that of the epoch. It appends no entry.
 func (t *transaction) adoptPlan(plan *schema.RecoveryPlan, keys *keyState) {
 	isUnchanged := !plan.AcceptsLoss() && plan.Control.Equal(t.base.buildControl(t.records))
+	t.hasUnloggedControl = !plan.AcceptsLoss() && !isUnchanged
 	// No branch has had a bundle or a CRL at this index.
 	unusedIndex := plan.GetStartSize() - 1
 	t.closeLegacyLoss(plan.GetMaxSize())

@@ -266,18 +266,3 @@ func (t *transaction) repeatTokenEnds(ids []tokenID) {
 		applyUnlessRefused(t.planRevokeToken(scope{"*"}, &schema.RevokeToken{TokenKey: key}))
 	}
 }
-
-// ListRepeatedOperations returns the operations of the lost entries that the recovery of plan repeats.
-func ListRepeatedOperations(plan *schema.RecoveryPlan) (operations []schema.Operation, err error) {
-	keys := new(keyState)
-	if err := wire.Unmarshal(plan.Control.KeyState, keys); err != nil {
-		return nil, fmt.Errorf("key state: %w", err)
-	}
-	revocations, err := keys.Revocations.decodeRevocations()
-	for _, recorded := range revocations {
-		if recorded.Index >= plan.Kept.Size {
-			operations = append(operations, recorded.Operation)
-		}
-	}
-	return operations, err
-}

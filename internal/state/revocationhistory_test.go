@@ -66,9 +66,9 @@ func TestLossRepeatsNoRevocationThatItKeeps(t *testing.T) {
 		branch.accept(branch.signEnroll("later", "h1", "next"))
 	}
 	dropped.accept(dropped.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
-	operations, err := ListRepeatedOperations(h.planRecovery(dropped))
+	recorded, err := ReadRecordedChanges(h.planRecovery(dropped))
 	h.requireNoError(err)
-	requireEqual(t, "number of repeated operations", len(operations), 1)
+	requireEqual(t, "number of repeated operations", len(recorded.Repeated), 1)
 	h.recoverFrom(dropped)
 	h.accept(h.sign("next", makeIssue("a", "")))
 	h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("b", "")))

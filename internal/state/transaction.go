@@ -43,6 +43,8 @@ type transaction struct {
 	publication        *Publication
 	// revokedIndexes are those of the revocation records that the batch has added.
 	revokedIndexes []int64
+	// hasUnloggedControl is as in View.
+	hasUnloggedControl bool
 	// forgotten has the certificates that the batch has yet to add to the ring.
 	forgotten []forgottenCertificate
 	// terms are those of the next certificate entry. The effect of its request sets them.
@@ -165,7 +167,7 @@ func (t *transaction) storeSingletons() {
 func (t *transaction) buildView() *View {
 	return &View{
 		origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex() + 1, endpointCount: t.indexes.services.endpointCount,
-		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes,
+		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes, hasUnloggedControl: t.hasUnloggedControl,
 	}
 }
 

@@ -23,9 +23,13 @@ type View struct {
 	ceremony *ceremony
 	// publication is derived once, and shared by the Views that have it.
 	publication *Publication
-	// revokedIndexes describes the batch, and is no part of the state.
-	revokedIndexes []int64
+	// revokedIndexes and hasUnloggedControl describe the batch, and are no part of the state.
+	revokedIndexes     []int64
+	hasUnloggedControl bool
 }
+
+// HasUnloggedControl reports whether the batch has begun a lossless recovery with another control record than that of the kept log.
+func (v *View) HasUnloggedControl() bool { return v.hasUnloggedControl }
 
 // ListRevokedIndexes returns the indexes of the certificates that the batch has revoked. It returns nil for a restored View.
 func (v *View) ListRevokedIndexes() []int64 { return v.revokedIndexes }

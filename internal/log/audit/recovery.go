@@ -138,6 +138,21 @@ func (a *Auditor) checkRecoveryBatch(chain *verify.Chain, batch *state.SealedBat
 	if loss.AreAdminsVerified = true; entry.Plan.LostSize > entry.Plan.Kept.Size {
 		a.OnEvent(&Warning{"the epoch chain", loss.String()})
 	}
+	return a.checkRecoveredControl(&entry.Plan, view)
+}
+
+// checkRecoveredControl takes the view after the first batch of plan. Members of state version 4 may have signed any record
+// that the admins approved, and earlier ones have merged theirs from several files.
+func (a *Auditor) checkRecoveredControl(plan *schema.RecoveryPlan, view *state.View) error {
+	text := fmt.Sprintf("recovery %d, at entry %d, loses no entry and has another control record than the log", plan.Generation, a.getSize())
+	switch rules := a.view.Rules(); {
+	case view.HasUnloggedControl() && rules.RecordsAdminDecisions:
+		return fmt.Errorf("%w: %s", ErrMisbehaviour, text)
+	case view.HasUnloggedControl() && rules.RecoversByLink:
+		a.OnEvent(&Warning{"the epoch chain", text})
+	case plan.ControlSource != 0:
+		a.OnEvent(&Warning{"the epoch chain", fmt.Sprintf("recovery %d takes its control record on the word of member %d alone", plan.Generation, plan.ControlSource)})
+	}
 	return nil
 }
 

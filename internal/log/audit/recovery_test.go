@@ -263,3 +263,28 @@ func TestCheckpointFromAfterAnUnknownRecoveryAccusesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestLosslessRecoveryWithAnUnloggedExtraRootIsMisbehaviour(t *testing.T) {
+	t.Parallel()
+	f, forged := newFixture(t), newFixture(t)
+	forged.Execute(forged.Sign("admin", &schema.SetExtraRoot{ExtraRoot: schema.ExtraRoot{Name: "hidden", Certificate: []byte("certificate")}}))
+	plan := f.PlanRecovery(f.Log)
+	plan.Control = *forged.Machine.View().BuildControl()
+	f.ApplyRecovery(plan, "admin")
+	if o := f.runAudit(Config{Directory: t.TempDir()}); !errors.Is(o.err, ErrMisbehaviour) || !strings.Contains(o.err.Error(), "another control record") {
+		t.Errorf("error is %v, expected misbehaviour with another control record", o.err)
+	}
+}
+
+func TestControlRecordOnTheWordOfOneMemberIsReported(t *testing.T) {
+	t.Parallel()
+	f, dropped := newFixture(t), newFixture(t)
+	dropped.issue("payments", 1)
+	plan := f.PlanRecovery(dropped.Log)
+	plan.ControlSource = 3
+	f.ApplyRecovery(plan, "admin")
+	o := f.runAudit(Config{Directory: t.TempDir()})
+	if f.expectSuccess(o, 0); !hasWarning(o, "on the word of member 3") {
+		t.Errorf("events are %v, expected a warning about member 3", o.events)
+	}
+}

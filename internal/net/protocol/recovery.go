@@ -25,7 +25,7 @@ type PrepareRecovery struct {
 // Wire implements wire.Message.
 func (m *PrepareRecovery) Wire(c *wire.Codec) { wire.Optional(c, &m.Kept) }
 
-// A RecoveryStatus is what one member contributes to a plan. Only its heads and its Report can be verified.
+// A RecoveryStatus is what one member contributes to a plan. Only its heads and its reports can be verified.
 type RecoveryStatus struct {
 	// Epoch and Generation are the latest of its chain. SignedGeneration is the highest that it has signed.
 	Epoch, Generation, SignedGeneration uint64
@@ -53,6 +53,8 @@ type RecoveryStatus struct {
 	ControlSize int64
 	// PromisedMembers holds the members of the plans to which it is promised. It signs only a plan that needs a quorum of each list.
 	PromisedMembers []schema.MemberList
+	// ControlSignature is that of its ControlReport. It is zero before state version 5.
+	ControlSignature schema.Signature
 }
 
 // Wire implements wire.Message.
@@ -74,6 +76,12 @@ func (m *RecoveryStatus) Wire(c *wire.Codec) {
 	m.Control.Wire(c)
 	wire.Int64(c, &m.ControlSize)
 	wire.List(c, &m.PromisedMembers, schema.MaxRecoveryMemberLists)
+	wire.Extension(c, &m.ControlSignature, func(c *wire.Codec, signature *schema.Signature) { signature.Wire(c) })
+}
+
+// GetControlReport returns the unverified report of member, whose status m is.
+func (m *RecoveryStatus) GetControlReport(member schema.MemberID) schema.ControlReport {
+	return schema.ControlReport{Member: member, Size: m.ControlSize, Signature: m.ControlSignature}
 }
 
 // SignRecovery asks a member to sign a plan that the admins have approved. It needs neither enrolment nor a quorum.
@@ -82,6 +90,8 @@ type SignRecovery struct {
 	Approvals []schema.Approval
 	// Kept proves Plan.Kept.
 	Kept schema.TreeProof
+	// ControlReports proves Plan.Control from state version 5 on. It is sorted by member.
+	ControlReports []schema.ControlReport
 }
 
 // Wire implements wire.Message.
@@ -89,6 +99,7 @@ func (m *SignRecovery) Wire(c *wire.Codec) {
 	m.Plan.Wire(c)
 	wire.List(c, &m.Approvals, 2*schema.MaxAdmins)
 	m.Kept.Wire(c)
+	schema.WireControlReports(c, &m.ControlReports)
 }
 
 // RecoverySignature answers SignRecovery.

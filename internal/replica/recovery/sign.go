@@ -144,9 +144,24 @@ func (p *Participant) checkControl(call *protocol.SignRecovery, self schema.Memb
 			"if none exists, the cluster needs a new genesis", p.Name, sharing.ID)
 	case sharing != nil && slices.Contains(sharing.Holders(), self) && !plan.Control.Equal(own.Record) && sharing.CheckShares(p.Keys.Threshold.GetShares(sharing)) != nil:
 		return schema.Refuse(schema.Conflict, "%s holds no shares of sharing %d, which only the recovery names", p.Name, sharing.ID)
-	default:
+	case plan.Control.Equal(own.Record):
 		return nil
+	default:
+		return p.checkLaterControl(call, own.Record)
 	}
+}
+
+// checkLaterControl refuses a control record other than own, unless a later log has it. Before state version 4, own may
+// be a merger of several files, and so differ from the record of the same log at another member.
+func (p *Participant) checkLaterControl(call *protocol.SignRecovery, own *schema.ControlRecord) *schema.Refusal {
+	plan, view := &call.Plan, p.Executor.GetView()
+	if state.GetRules(own.Parameters.StateVersion).RecoversByLink && p.isApplied(view) && plan.ControlSize <= view.LogSize() {
+		return schema.Refuse(schema.Conflict, "the log of %s has another control record at size %d; create another recovery", p.Name, plan.ControlSize)
+	}
+	if err := p.GetChain().VerifyControlProof(plan, call.ControlReports); err != nil && (own.HasReports() || plan.Control.HasReports()) {
+		return schema.Refuse(schema.Conflict, "%s has another control record, and %v; create another recovery", p.Name, err)
+	}
+	return nil
 }
 
 func (p *Participant) changesMembers(plan *schema.RecoveryPlan) bool {

@@ -21,6 +21,9 @@ func (p *Participant) Prepare(call *protocol.PrepareRecovery) *protocol.Recovery
 		Report: p.signReport(largest.GetTree()), LogSize: p.Executor.GetSize(), LacksTiles: p.LacksUnexpiredTiles(), SizeBeforeGap: p.Ledger.Log.FindSizeBeforeGap(),
 		Head: p.Committer.GetHead(), Control: *control.Record, ControlSize: control.Size, PromisedMembers: p.listPromisedMembers(),
 	}
+	if member := chain.Latest().ByKey(schema.PublicKeyOf(p.Keys.Signing)); member != nil && control.Record.HasReports() {
+		status.ControlSignature = schema.Sign(p.Keys.Signing, status.GetControlReport(member.ID).Message(chain.GetSigningDomain(), control.Record))
+	}
 	if target := p.Committer.GetTarget(); target != nil && target.Size > status.LogSize {
 		status.AwaitedHead = target
 	}

@@ -26,6 +26,9 @@ type recoveryPlan struct {
 
 func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	start := d.input
+	if d.readPrefix(0xfe) {
+		d.readFixed(2) // control_source
+	}
 	d.readVersion()
 	p := &recoveryPlan{generation: d.readUnsigned(8), parentGeneration: d.readUnsigned(8)}
 	epoch := d.readUnsigned(8)

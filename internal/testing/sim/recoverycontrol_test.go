@@ -344,6 +344,7 @@ func TestCosignerOfABoundaryProtectsTheNextEpoch(t *testing.T) {
 	requireRefusal(t, withOldMembers, "control record", cosigner)
 	withNewMembers := editAndApprove(cluster, withOldMembers, func(r *protocol.SignRecovery) {
 		r.Plan.Control, r.Plan.ControlSize = status.Control, status.ControlSize
+		r.Plan.ControlSource, r.ControlReports = cosigner.ID, []schema.ControlReport{status.GetControlReport(cosigner.ID)}
 	})
 	link := collectSignatures(t, withNewMembers, cosigner, removed[0], removed[1])
 	for i, key := range liarKeys {
@@ -382,7 +383,9 @@ func TestControlRecordOfOneParticipantNeedsTheAdminsChoice(t *testing.T) {
 	options := acceptLoss(cluster.Replicas[5:]...)
 	requireNoPlan(t, cluster, options, planner.ControlNotConfirmed)
 	options.ControlMember, cluster.AdminKeys = holder.Name, append(cluster.AdminKeys, laterAdminKey)
-	recoverCluster(t, cluster, options)
+	request := planRecovery(t, cluster, options)
+	requireRefusal(t, editAndApprove(cluster, request, func(r *protocol.SignRecovery) { r.Plan.ControlSource = 0 }), "1 members report", cluster.Replicas[1:5]...)
+	submitRecovery(t, cluster, request)
 	requireRecovered(t, workload, 0)
 }
 
@@ -404,5 +407,42 @@ func TestSignedLossKeepsARevocation(t *testing.T) {
 	requireRecovered(t, workload, 2)
 	if !isRevoked(t, cluster.Replicas[0], serial) {
 		t.Errorf("the CRL lacks serial number %d after the loss", serial)
+	}
+}
+
+// The author of the request replaces the distribution point, and the admins overlook that.
+func TestMembersRefuseAControlRecordThatNoQuorumHasLogged(t *testing.T) {
+	for _, version := range []uint16{4, schema.LatestStateVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, version)
+			require(t, workload.Administer(&schema.SetDistributionPoint{URL: "http://crl.example.test"}))
+			require(t, cluster.RunFor(time.Second))
+			crashAll(cluster.Replicas...)
+			startAll(cluster.Replicas[3:]...)
+			restartAsLearners(t, cluster, cluster.Replicas[:3])
+			request := planRecovery(t, cluster, planner.Options{})
+			forge := func(editPlan func(*schema.RecoveryPlan)) *protocol.SignRecovery {
+				return editAndApprove(cluster, request, func(r *protocol.SignRecovery) {
+					r.Plan.Control.KeyState = bytes.Replace(r.Plan.Control.KeyState, []byte("crl.example"), []byte("bad.example"), 1)
+					editPlan(&r.Plan)
+				})
+			}
+			requireRefusal(t, forge(func(plan *schema.RecoveryPlan) { plan.ControlSize = plan.Kept.Size }), "another control record", cluster.Replicas...)
+			if request.Plan.Control.HasReports() {
+				for name, editPlan := range map[string]func(*schema.RecoveryPlan){
+					"no source":       func(*schema.RecoveryPlan) {},
+					"source":          func(plan *schema.RecoveryPlan) { plan.ControlSource = 1 },
+					"earlier version": func(plan *schema.RecoveryPlan) { plan.Control.Parameters.StateVersion = 4 },
+				} {
+					t.Log(name)
+					requireRefusal(t, forge(func(plan *schema.RecoveryPlan) {
+						plan.LostSize, plan.ControlSize = plan.Kept.Size+1, plan.Kept.Size+1
+						editPlan(plan)
+					}), "0 members report the control record", cluster.Replicas...)
+				}
+			}
+			submitRecovery(t, cluster, request)
+			requireRecovered(t, workload, 0)
+		})
 	}
 }

@@ -26,7 +26,12 @@ type boundaryFixture struct {
 
 func newBoundaryFixture(t *testing.T, replacesMember bool) *boundaryFixture {
 	t.Helper()
-	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	return newBoundaryFixtureOfVersion(t, replacesMember, schema.LatestStateVersion)
+}
+
+func newBoundaryFixtureOfVersion(t *testing.T, replacesMember bool, version uint16) *boundaryFixture {
+	t.Helper()
+	cluster, workload := bootIdleCluster(t, version)
 	f, holder := &boundaryFixture{Workload: workload, members: cluster.Replicas[:7]}, cluster.Replicas[0]
 	var operation schema.Operation = &schema.RequireRotation{Member: f.members[6].Name}
 	if replacesMember {
@@ -80,14 +85,18 @@ func withholdBoundary(t *testing.T, holder *Replica) (isBoundaryExecuted func() 
 func (f *boundaryFixture) buildChangedRequest(request *protocol.SignRecovery, generation uint64, controlSize int64) *protocol.SignRecovery {
 	return editAndApprove(f.cluster, request, func(r *protocol.SignRecovery) {
 		r.Plan.Generation, r.Plan.LostSize, r.Plan.Control, r.Plan.ControlSize = generation, r.Plan.GetMaxSize()+1000, f.changed.Control, controlSize
+		if holder := f.members[0]; f.changed.Control.HasReports() {
+			r.Plan.ControlSource, r.ControlReports = holder.ID, []schema.ControlReport{f.changed.GetControlReport(holder.ID)}
+		}
 	})
 }
 
 // r1 to r3 sign the record of the boundary on top of the link that has dropped it, and r4 to r6 execute a later record.
+// From state version 5 on they refuse that plan, since the report of the record is of an earlier generation.
 func TestPromiseOfOtherMembersAdmitsALaterControlRecord(t *testing.T) {
 	for name, replacesMember := range map[string]bool{"key rotation": false, "replacement": true} {
 		t.Run(name, func(t *testing.T) {
-			f := newBoundaryFixture(t, replacesMember)
+			f := newBoundaryFixtureOfVersion(t, replacesMember, 4)
 			cluster, signers, executors := f.cluster, f.members[:3], f.members[3:6]
 			link := collectSignatures(t, f.unchanged, f.members[1:]...)
 			// Without its peers, r7 neither repeats its rotation nor lets the replacement complete.
@@ -108,7 +117,7 @@ func TestPromiseOfOtherMembersAdmitsALaterControlRecord(t *testing.T) {
 				t.Fatalf("r4 has the parameters %+v, expected %+v", actual, parameters)
 			}
 			third := buildRequest(t, signers[0], nil)
-			collectSignatures(t, f.buildChangedRequest(third, 2, third.Plan.Kept.Size), signers...)
+			collectSignatures(t, f.buildChangedRequest(third, 2, third.Plan.Kept.Size+1), signers...)
 			for _, member := range f.members {
 				member.LoseWAL()
 			}

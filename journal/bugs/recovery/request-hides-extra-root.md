@@ -6,13 +6,15 @@
 as for the original. Two admins signed, all seven members accepted, and the root appeared in an agent's `bundle.pem`. So the admin who creates the
 request, or the member of `--control-from`, could make every workload trust any CA.
 
-**Cause.** Members accept any control record that claims to be as late as their own, since that of a loss may be later. The admins' check is
+**Cause.** Members accepted any control record that claimed to be as late as their own, since that of a loss may be later. The admins' check was
 the safeguard, and the description omitted the key state. That had only hashes of extra roots, which could add none. It already had the pending
 membership change and the CRL distribution point, which were hidden in the same way.
 
-**Fix.** `state.ListRecordedOperations` gives the extra roots, the pending change, the RSA activations and the distribution point, and the
-description prints each as it does that operation's own request. The cluster's own roots and the sharing are still not printed.
+**Fix.** The first fix only printed the key state, and left the check to the admins. Members and auditors now
+[refuse a record without a proof](../../proving-the-control-record.md). `state.ReadRecordedChanges` gives the rest of the description, which also has the
+cluster's own roots, their permitted names and the sharing.
 
-**Cost.** More lines to check.
+**Cost.** More lines, and one signature in each member's status.
 
-**Test.** `cli.TestDescriptionOfARecoveryNamesTheAuthorityInItsKeyState`.
+**Tests.** `sim.TestMembersRefuseAControlRecordThatNoQuorumHasLogged`, `audit.TestLosslessRecoveryWithAnUnloggedExtraRootIsMisbehaviour` and
+`cli.TestDescriptionOfARecoveryNamesTheAuthorityInItsKeyState`.
