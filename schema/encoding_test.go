@@ -55,7 +55,7 @@ var optionalFields = []string{
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
 	"Deregister.KeepsInstance", "EndpointOptions.Labels", "Issue.Lifetime", "Grant.MaxLifetime", "ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
 	"Issue.UsesRSA", "Issue.ExtraNames", "Grant.Issuers", "Grant.DNSSuffixes", "Grant.CertifiesAddresses", "CertificateTerms.RSAIssuer", "RootEntry.Permitted",
-	"CertificateTerms.UsesQualifier", "Issue.LimitsBackdating", "Issue.IsExclusive",
+	"CertificateTerms.UsesQualifier", "Issue.LimitsBackdating", "Issue.IsExclusive", "RecoveryPlan.ControlSource",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.
@@ -123,6 +123,7 @@ func makeSamples() (samples []namedMessage) {
 	for _, operation := range []Operation{&Issue{AcceptsTerms: true, Incarnation: 1}, &Register{Incarnation: 2}, &Deregister{Incarnation: 3}, &Release{Incarnation: 4}} {
 		samples = append(samples, namedMessage{fmt.Sprintf("%T with an incarnation", operation), &Request{Operation: operation}})
 	}
+	samples = append(samples, namedMessage{"plan with a control source", &RecoveryPlan{ControlSource: 3}}, namedMessage{"control report", makeFilled(&ControlReport{})})
 	samples = append(samples, namedMessage{"Deregister that keeps the instance", &Request{Operation: &Deregister{Incarnation: 3, KeepsInstance: true}}})
 	samples = append(samples, namedMessage{"Issue with a lifetime", &Request{Operation: &Issue{Name: InstanceName{"web.prod", "a"}, Incarnation: 1, Lifetime: time.Hour}}},
 		namedMessage{"SetGroup with a lifetime", &Request{Operation: &SetGroup{Grant: Grant{Services: []string{"*.prod"}, MaxLifetime: time.Hour}}}})

@@ -98,9 +98,9 @@ var withoutContainer = strings.Fields(`
 	acme.accountFile audit.savedState audit.segmentHeader crl.patch dkg.ceremonyHeader dkg.dealing dkg.dealingBody evidence.file
 	keystore.DataMark keystore.Keys keystore.Record keystore.SizeMark ledger.Heads ledger.RecoveryRecords ledger.SignedPublication
 	logstore.checkpoint nametrie.EndpointDetails pbft.NewView pbft.ViewChange protocol.EvictedRecoveries registry.Reference
-	schema.Admins schema.ControlRecord schema.ExecutionReport schema.Genesis schema.IncarnationPoll schema.IssueJWT schema.MemberID
+	schema.Admins schema.ControlRecord schema.ControlReport schema.ExecutionReport schema.Genesis schema.IncarnationPoll schema.IssueJWT schema.MemberID
 	schema.Membership schema.Recovery schema.RecoveryPlan schema.Refusal schema.SilencePoll schema.SilenceVote schema.Tree
-	schema.requestBody trust.storedTrust verify.storedChain wire.Message/keystore wire.Message/replica`)
+	schema.requestBody state.recordedRevocation trust.storedTrust verify.storedChain wire.Message/keystore wire.Message/replica`)
 
 func getTypeName(message wire.Message) string {
 	return strings.TrimPrefix(fmt.Sprintf("%T", message), "*")

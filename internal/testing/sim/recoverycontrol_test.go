@@ -344,7 +344,7 @@ func TestCosignerOfABoundaryProtectsTheNextEpoch(t *testing.T) {
 	requireRefusal(t, withOldMembers, "control record", cosigner)
 	withNewMembers := editAndApprove(cluster, withOldMembers, func(r *protocol.SignRecovery) {
 		r.Plan.Control, r.Plan.ControlSize = status.Control, status.ControlSize
-		r.Plan.ControlSource, r.ControlReports = cosigner.ID, []schema.ControlReport{status.GetControlReport(cosigner.ID)}
+		r.Plan.ControlSource, r.ControlReports = status.Report.Member, []schema.ControlReport{status.GetControlReport(status.Report.Member)}
 	})
 	link := collectSignatures(t, withNewMembers, cosigner, removed[0], removed[1])
 	for i, key := range liarKeys {
@@ -442,7 +442,7 @@ func TestMembersRefuseAControlRecordThatNoQuorumHasLogged(t *testing.T) {
 				}
 			}
 			submitRecovery(t, cluster, request)
-			requireRecovered(t, workload, 0)
+			requireRecovered(t, workload, 2)
 		})
 	}
 }

@@ -85,8 +85,8 @@ func withholdBoundary(t *testing.T, holder *Replica) (isBoundaryExecuted func() 
 func (f *boundaryFixture) buildChangedRequest(request *protocol.SignRecovery, generation uint64, controlSize int64) *protocol.SignRecovery {
 	return editAndApprove(f.cluster, request, func(r *protocol.SignRecovery) {
 		r.Plan.Generation, r.Plan.LostSize, r.Plan.Control, r.Plan.ControlSize = generation, r.Plan.GetMaxSize()+1000, f.changed.Control, controlSize
-		if holder := f.members[0]; f.changed.Control.HasReports() {
-			r.Plan.ControlSource, r.ControlReports = holder.ID, []schema.ControlReport{f.changed.GetControlReport(holder.ID)}
+		if holder := f.changed.Report.Member; f.changed.Control.HasReports() {
+			r.Plan.ControlSource, r.ControlReports = holder, []schema.ControlReport{f.changed.GetControlReport(holder)}
 		}
 	})
 }
