@@ -11,13 +11,13 @@ state, under a cosigned root.
 |---|---|---|
 | Log refusals | proven, and kept | a host without any grant could fill the log; a refusal would cost what a certificate does |
 | Ask the host's agent | has the exact error | the operator may not reach it, and it may be what has failed |
-| **Prove the state, and add the replicas' reports, labelled** | needs only an operator's key; the reports work without a quorum | two members can invent or hide a line |
+| **Prove the state, and add the replicas' reports, labelled** | needs only an operator's key; the reports work without a quorum | two members can invent a line, which is then marked as unconfirmed |
 
 `septet instance explain` reads its records through the snapshot chunks that `septet instance list` already verifies, so it needed no new proof.
 It reads a bounded number: the instance, its revocation, four incarnations, the host and the groups.
 
-`septet fleet` takes the counts of the member with the median log size. A liar can report that size too, so the output names its source.
-A median of each count would need no trust, but honest members scan different states, and lists have no median.
+`septet fleet` takes the median of each count, and the rows that more than f members list. It first took
+[the whole summary of one member](bugs/commands/one-liar-supplies-fleet-counts.md).
 
 ## Counting
 

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -30,18 +29,24 @@ const maxRelayRequestRate = 1_000_000_000
 
 // A fleetReport merges the unverified reports of the members.
 type fleetReport struct {
-	// Summary is the word of SummarySource.
+	// Summary has the medians of the members in SummarySource, whose names are separated by commas.
 	Summary       *state.FleetSummary `json:"summary,omitempty"`
 	SummarySource string              `json:"summary_source,omitempty"`
-	Relays        []fleetview.Relay   `json:"relays"`
-	Refusals      []reportedRefusal   `json:"refusals"`
+	// IsSummaryConfirmed says that the faulty members cannot be half of those.
+	IsSummaryConfirmed bool              `json:"summary_confirmed"`
+	Relays             []fleetview.Relay `json:"relays"`
+	Refusals           []reportedRefusal `json:"refusals"`
 	// SilentMembers have not reported.
 	SilentMembers []string `json:"silent_members"`
+
+	maxFaulty int
 }
 
 type reportedRefusal struct {
 	fleetview.Refusal
 	Reporters []string `json:"reported_by"`
+	// IsConfirmed says that a correct member is among them.
+	IsConfirmed bool `json:"confirmed"`
 }
 
 type memberReport struct {
@@ -104,7 +109,7 @@ func (s *session) collectFleetReport(ctx context.Context, call *protocol.GetFlee
 		})
 	}
 	calls.Wait()
-	merged := &fleetReport{Relays: []fleetview.Relay{}, Refusals: []reportedRefusal{}, SilentMembers: []string{}}
+	merged := &fleetReport{Relays: []fleetview.Relay{}, Refusals: []reportedRefusal{}, SilentMembers: []string{}, maxFaulty: membership.MaxFaulty()}
 	for index, member := range membership.Members {
 		if reports[index] == nil {
 			merged.SilentMembers = append(merged.SilentMembers, member.Name)
@@ -117,50 +122,6 @@ func (s *session) collectFleetReport(ctx context.Context, call *protocol.GetFlee
 	merged.mergeSummaries(reports)
 	return merged, nil
 }
-
-// mergeSummaries takes the state of the member with the median log size, which no minority can choose by its size, and adds up the relays' requests.
-func (f *fleetReport) mergeSummaries(reports []*memberReport) {
-	if reports = slices.DeleteFunc(slices.Clone(reports), func(report *memberReport) bool { return report.Summary == nil }); len(reports) == 0 {
-		return
-	}
-	slices.SortStableFunc(reports, func(a, b *memberReport) int { return cmp.Compare(a.Summary.LogSize, b.Summary.LogSize) })
-	median, rates := reports[len(reports)/2], map[string]float64{}
-	for _, report := range reports {
-		for _, relay := range report.Relays {
-			rates[relay.Host] += relay.RequestRate
-		}
-	}
-	f.Summary, f.SummarySource = median.Summary, median.member
-	for _, relay := range median.Relays {
-		relay.RequestRate = rates[relay.Host]
-		f.Relays = append(f.Relays, relay)
-	}
-}
-
-// mergeRefusals joins those that differ only in their times and the numbers in their reasons.
-func (f *fleetReport) mergeRefusals(reports []*memberReport) {
-	positions := map[fleetview.Refusal]int{}
-	for _, report := range reports {
-		for _, refusal := range report.Refusals[:min(len(report.Refusals), fleetview.MaxListedRefusals)] {
-			key := refusal
-			key.Time, key.Reason = time.Time{}, durationPattern.ReplaceAllString(refusal.Reason, "")
-			position, isKnown := positions[key]
-			if !isKnown {
-				position, positions[key], f.Refusals = len(f.Refusals), len(f.Refusals), append(f.Refusals, reportedRefusal{Refusal: refusal})
-			}
-			merged := &f.Refusals[position]
-			if refusal.Time.After(merged.Time) {
-				merged.Refusal = refusal
-			}
-			if !slices.Contains(merged.Reporters, report.member) {
-				merged.Reporters = append(merged.Reporters, report.member)
-			}
-		}
-	}
-	slices.SortStableFunc(f.Refusals, func(a, b reportedRefusal) int { return b.Time.Compare(a.Time) })
-}
-
-var durationPattern = regexp.MustCompile(`\b([0-9.]+(h|ms?|s))+\b`)
 
 // joinReportedColumns keeps a replica's text from moving the cursor or starting another row.
 func joinReportedColumns(values ...any) string {
@@ -178,7 +139,11 @@ func joinReportedColumns(values ...any) string {
 func (f *fleetReport) String() string {
 	var text strings.Builder
 	if summary := f.Summary; summary != nil {
-		fmt.Fprintf(&text, "%s reports %d instances at log size %d.\n\nDATACENTER\tHOSTS UP\tDOWN\tIDLE\n", f.SummarySource, summary.InstanceCount, summary.LogSize)
+		fmt.Fprintf(&text, "The median of %s is %d instances at log size %d.\n", f.SummarySource, summary.InstanceCount, summary.LogSize)
+		if !f.IsSummaryConfirmed {
+			fmt.Fprintf(&text, "UNCONFIRMED: fewer than %d members have reported, so faulty ones could have chosen these figures.\n", 2*f.maxFaulty+1)
+		}
+		text.WriteString("\nDATACENTER\tHOSTS UP\tDOWN\tIDLE\n")
 		for _, datacenter := range summary.Datacenters {
 			text.WriteString(joinReportedColumns(datacenter.Name, datacenter.UpCount, datacenter.DownCount, datacenter.IdleCount))
 		}
@@ -208,7 +173,11 @@ func (f *fleetReport) formatRefusals() string {
 		if refusal.Instance != (schema.InstanceName{}) {
 			instance = refusal.Instance.String()
 		}
-		text.WriteString(joinReportedColumns(refusal.Time.Format(time.RFC3339), refusal.Signer, refusal.Operation, instance, strings.Join(refusal.Reporters, ","), refusal.Code+": "+refusal.Reason))
+		reporters := strings.Join(refusal.Reporters, ",")
+		if !refusal.IsConfirmed {
+			reporters += " (unconfirmed)"
+		}
+		text.WriteString(joinReportedColumns(refusal.Time.Format(time.RFC3339), refusal.Signer, refusal.Operation, instance, reporters, refusal.Code+": "+refusal.Reason))
 	}
 	if len(f.SilentMembers) > 0 {
 		fmt.Fprintf(&text, "No report from %s.\n", strings.Join(f.SilentMembers, ", "))
