@@ -2,8 +2,10 @@ package agent
 
 import (
 	"bytes"
+	"encoding/pem"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +59,35 @@ func TestRevocationsReachFilesWhoseCredentialDoesNotVerify(t *testing.T) {
 			waitForFiles(t, a.client, service.Files.Directory, 2)
 			waitForProblem(t, getStatus, "")
 		})
+	}
+}
+
+func TestCertificateOfAnotherClusterIsNotTheInstancesOwn(t *testing.T) {
+	t.Parallel()
+	cluster, service := mockcluster.Start(t, time.Hour), makeFileService("a", t.TempDir())
+	a := newTestAgent(&config.Host{Services: []config.Service{service}}, newTestClient(t, cluster, client.GenerateSigningKey()))
+	waitForProblem(t, runWithStatusListener(t, a), "")
+	readFile := func(name string) string {
+		return string(testutil.Must(os.ReadFile(filepath.Join(service.Files.Directory, name))))
+	}
+	block, _ := pem.Decode([]byte(readFile(credentials.CertificateFile)))
+	domain, receipt := a.client.Chain().Genesis().Domain, readFile(credentials.ReceiptFile)
+	otherLeaf := bytes.ReplaceAll(block.Bytes, []byte(domain), []byte("x"+domain[1:]))
+	for name, files := range map[string]struct {
+		leaf    []byte
+		receipt string
+		isOwn   bool
+	}{
+		"own":           {block.Bytes, receipt, true},
+		"other domain":  {otherLeaf, "", false},
+		"other genesis": {block.Bytes, strings.ReplaceAll(receipt, cluster.GenesisHash.String(), schema.Hash{1}.String()), false},
+	} {
+		directory := t.TempDir()
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, credentials.CertificateFile), pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: files.leaf}), 0o644))
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, credentials.ReceiptFile), []byte(files.receipt), 0o644))
+		if actual := (&instance{agent: a, service: &service}).readStoredFiles(directory).isOwn; actual != files.isOwn {
+			t.Errorf("%s: isOwn is %t, expected %t", name, actual, files.isOwn)
+		}
 	}
 }
 

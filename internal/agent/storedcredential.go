@@ -3,13 +3,16 @@ package agent
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/host/renewal"
+	"github.com/lomafreight/septet/schema"
 )
 
 // A trustVersion changes whenever the client may be able to verify more credentials.
@@ -35,7 +38,7 @@ type storedFiles struct {
 	// certificate is set without a credential if it has expired, or if it does not verify.
 	certificate certificateSummary
 	credential  *renewal.Credential
-	// isOwn says that certificate names the instance.
+	// isOwn says that certificate names the instance, and is not of another cluster.
 	isOwn bool
 }
 
@@ -122,8 +125,7 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 		stored.device = i.agent.findDeviceID(directory)
 		if leaf, err := readDirectory(directory, credentials.ReadUnverifiedCertificate); err == nil {
 			stored.certificate = certificateSummary{leaf.SerialNumber.Int64(), leaf.NotBefore, leaf.NotAfter}
-			name, _ := renewal.ParseInstanceName(leaf) // An error leaves the zero name.
-			stored.isOwn = name == i.service.InstanceName()
+			stored.isOwn = i.isOwnCertificate(directory, leaf)
 		}
 		if i.isReplacedUnread(stored.certificate) {
 			return stored
@@ -140,6 +142,18 @@ func (i *instance) readStoredFiles(directory string) storedFiles {
 		i.getLogger().Warn("cannot read the stored credential", "directory", directory, "error", err)
 	}
 	return stored
+}
+
+// isOwnCertificate takes the unverified leaf in directory. Only its receipt tells apart two clusters of one trust domain.
+func (i *instance) isOwnCertificate(directory string, leaf *x509.Certificate) bool {
+	chain := i.agent.client.Chain()
+	if chain == nil || !slices.Contains(leaf.DNSNames, schema.InstanceDNSName(chain.Genesis().Domain, i.service.InstanceName())) {
+		return false
+	}
+	isOfOtherCluster, _ := readDirectory(directory, func(root *os.Root) (bool, error) {
+		return credentials.HasReceiptOfOtherCluster(root, chain.GenesisHash()), nil
+	})
+	return !isOfOtherCluster
 }
 
 // loadStoredCredential returns the credential in directory, or nil unless it verifies and fits the settings.

@@ -196,6 +196,12 @@ func ReadUnverifiedCertificate(root *os.Root) (*x509.Certificate, error) {
 	return x509.ParseCertificate(blocks[0].Bytes)
 }
 
+// HasReceiptOfOtherCluster reports whether the receipt in root names the log of another genesis than genesisHash. It verifies nothing.
+func HasReceiptOfOtherCluster(root *os.Root, genesisHash schema.Hash) bool {
+	text, _ := newRootReader(root)(filepath.Join(root.Name(), ReceiptFile)) // An unreadable receipt names no log.
+	return strings.Contains(text, "/septet/") && !strings.Contains(text, "/septet/"+genesisHash.String())
+}
+
 func readCertificates(readText textReader, path string) ([]*pem.Block, error) {
 	text, err := readText(path)
 	if err != nil {
