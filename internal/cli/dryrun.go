@@ -23,6 +23,9 @@ func printDryRun(command *cobra.Command, signing *signingFlags, operations []sch
 		}
 		return err
 	})
+	if err != nil && classifyError(err) == exitRejected {
+		return err
+	}
 	if err != nil {
 		command.PrintErrf("the file is valid, but is not compared with the cluster: %v\n", err)
 		return printAppliedChanges(command, changes, "dry run")

@@ -17,6 +17,10 @@ func TestApplyExtendsOperatorScopesBeforeTheirGroups(t *testing.T) {
 		name := fmt.Sprint("team", index)
 		keyPath, publicKeyPath := cluster.Path(name+".key"), cluster.Path(name+".pub")
 		cluster.RunSeptet("key", "generate", keyPath).Expect(0)
+		if name == "narrowed" {
+			unknownKeyPolicy := harness.WriteFile(t, cluster.Path("unknown.toml"), "[[group]]\nname = 'unknown'\nservices = ['billing']\n")
+			cluster.RunSeptet("apply", unknownKeyPolicy, "--operator-key", keyPath, "--dry-run").Expect(3)
+		}
 		cluster.RunSeptet("operator", "set", name, "--key", publicKeyPath, "--service", "billing").Expect(0)
 		cluster.RunSeptet("group", "set", name, "--service", "billing", "--operator-key", keyPath).Expect(0)
 		fields := fmt.Sprintf("name = %q\nservices = ['billing', 'invoices']\n", name)
