@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"encoding/asn1"
+	"fmt"
 	"slices"
 	"time"
 
@@ -243,6 +244,27 @@ func (v *View) IsIssuerTrusted(terms *schema.CertificateTerms) bool {
 		return v.FindRSAKey(id) != nil
 	}
 	return v.IsRootTrusted(terms.Issuer.Root)
+}
+
+// NameIssuer returns the element of ListTrustedIssuers for the root in terms.
+func NameIssuer(terms *schema.CertificateTerms) string {
+	if id := terms.RSAIssuer.Root; id != 0 {
+		return fmt.Sprint("rsa-", id)
+	}
+	return fmt.Sprint("root-", terms.Issuer.Root)
+}
+
+// ListTrustedIssuers names each root for which IsIssuerTrusted holds.
+func (v *View) ListTrustedIssuers() (names []string) {
+	for _, issuer := range v.cluster.getRoots().Issuers {
+		if v.IsRootTrusted(issuer.Root) {
+			names = append(names, NameIssuer(&schema.CertificateTerms{Issuer: issuer}))
+		}
+	}
+	for _, key := range v.ListRSAKeys() {
+		names = append(names, NameIssuer(&schema.CertificateTerms{RSAIssuer: key.Issuer}))
+	}
+	return names
 }
 
 // listRootSerials returns the serial numbers of the published roots that are not retired.

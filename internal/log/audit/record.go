@@ -38,6 +38,10 @@ const operationRenewTransport = "RenewTransport"
 // that of the batch's seal, and its Instance the certificate's index in decimal.
 const operationRevocation = "revocation"
 
+// operationRetirement is the Operation of a Record for a root that a batch has retired, for any cause. Its Index is that of the
+// batch's seal, and its Instance the result of state.NameIssuer.
+const operationRetirement = "retirement"
+
 const maxAliasesLength = schema.MaxAliases*(len(","+schema.AliasPrefix)+schema.MaxLabelLength) + schema.MaxExtraNames*(len(","+schema.AliasPrefix)+schema.MaxDNSNameLength)
 
 // A Record describes one logged request.
@@ -67,12 +71,19 @@ type RecordDetails struct {
 	LeaseDetails
 }
 
-// LeaseDetails holds the last fields of a Record.
+// LeaseDetails holds the next fields of a Record.
 type LeaseDetails struct {
 	// Aliases holds those of a certificate or endpoint as a grant names them, then the extra names in the same form, separated by commas.
 	Aliases string `json:"aliases,omitempty"`
-	// AgeSpan is the log age for which an Issue or Register holds its lease. It is 0 in the index of earlier releases.
+	IssuanceDetails
+}
+
+// IssuanceDetails holds the fields that are zero in the index of earlier releases.
+type IssuanceDetails struct {
+	// AgeSpan is the log age for which an Issue or Register holds its lease.
 	AgeSpan time.Duration `json:"-"`
+	// Issuer is the result of state.NameIssuer for an Issue.
+	Issuer string `json:"-"`
 }
 
 // ParseRequest returns nil if the Record has no request.
@@ -156,7 +167,10 @@ func (r *Record) Wire(c *wire.Codec) {
 		c.String(&d.Request, schema.MaxRequestLength)
 		wire.Extension(c, &d.LeaseDetails, func(c *wire.Codec, l *LeaseDetails) {
 			c.String(&l.Aliases, maxAliasesLength)
-			wire.Extension(c, &l.AgeSpan, schema.WireDuration)
+			wire.Extension(c, &l.IssuanceDetails, func(c *wire.Codec, i *IssuanceDetails) {
+				schema.WireDuration(c, &i.AgeSpan)
+				wire.Extension(c, &i.Issuer, func(c *wire.Codec, issuer *string) { c.String(issuer, schema.MaxLabelLength) })
+			})
 		})
 	})
 }
@@ -176,9 +190,22 @@ func buildTimeShift(index int64, previous, next schema.Seal) (Record, bool) {
 	return record, record.Time.Sub(record.Expiry) != record.AgeSpan
 }
 
-// buildRevocation describes the revocation of the certificate at certificateIndex by the batch that view follows.
-func buildRevocation(certificateIndex int64, view *state.View) *Record {
-	return &Record{Index: view.LogSize() - 1, Time: view.Seal().Time.Time().UTC(), Operation: operationRevocation, Instance: strconv.FormatInt(certificateIndex, 10)}
+// buildBatchRecords describes the revocations and the retirements of the batch from previous to view.
+func buildBatchRecords(previous, view *state.View) (records []*Record) {
+	addRecord := func(operation, subject string) {
+		records = append(records, &Record{Index: view.LogSize() - 1, Time: view.Seal().Time.Time().UTC(), Operation: operation, Instance: subject})
+	}
+	for _, index := range view.ListRevokedIndexes() {
+		addRecord(operationRevocation, strconv.FormatInt(index, 10))
+	}
+	if previous.GetControlVersion() != view.GetControlVersion() {
+		for _, issuer := range previous.ListTrustedIssuers() {
+			if !slices.Contains(view.ListTrustedIssuers(), issuer) {
+				addRecord(operationRetirement, issuer)
+			}
+		}
+	}
+	return records
 }
 
 // buildRecord describes the entry at index, in the batch that view follows. It reports false for
@@ -221,6 +248,9 @@ func (a *Auditor) buildRecord(index int64, entry schema.Entry, view *state.View)
 	record.Service, record.Instance = name.Service, name.Instance
 	if certificate, isCertificate := entry.(*schema.CertificateEntry); isCertificate {
 		record.Expiry = certificate.NotAfter.Time().UTC()
+		if record.Operation == OperationIssue {
+			record.Issuer = state.NameIssuer(&certificate.Terms)
+		}
 	}
 	if target != nil {
 		record.Host = view.GetHostName(request.Author)

@@ -123,8 +123,8 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 			a.OnEvent(&Alert{record})
 		}
 	}
-	for _, index := range view.ListRevokedIndexes() {
-		if err := a.addRecord(buildRevocation(index, view)); err != nil {
+	for _, record := range buildBatchRecords(a.view, view) {
+		if err := a.addRecord(record); err != nil {
 			return err
 		}
 	}

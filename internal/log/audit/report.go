@@ -40,7 +40,7 @@ type Enrolment struct {
 	OtherHosts []string `json:"other_hosts"`
 }
 
-// A ReportedCertificate is an Issue with the first request that revoked it, or else the seal of the batch that did so, as by a move.
+// A ReportedCertificate is an Issue with the first request that revoked it, or else the seal of the batch that did so, as by a move or the retirement of its root.
 type ReportedCertificate struct {
 	Record
 	Revocation *Record `json:"revocation,omitempty"`
@@ -66,7 +66,7 @@ func ReportHost(ctx context.Context, directory, host string, since, until time.T
 		return r.Service == "" || r.Operation == operationIssueJWT || !until.IsZero() && !r.Time.Before(until)
 	})
 	revocations := map[string]map[string][]Record{} // by service and instance
-	batchRevocations := b.listBatchRevocations()
+	batchRevocations, retirements := b.listBatchRecords(operationRevocation), b.listBatchRecords(operationRetirement)
 	for _, certificate := range selectOperation(records, OperationIssue) {
 		if certificate.hasExpiredAt(since) {
 			continue
@@ -79,6 +79,9 @@ func ReportHost(ctx context.Context, directory, host string, since, until time.T
 		revocation := findRevocation(&certificate, candidates)
 		if batch := batchRevocations[strconv.FormatInt(certificate.Index, 10)]; batch != nil && (revocation == nil || batch.Index < revocation.Index) {
 			revocation = batch
+		}
+		if retirement := retirements[certificate.Issuer]; retirement != nil && !certificate.hasExpiredAt(retirement.Time) && (revocation == nil || retirement.Index < revocation.Index) {
+			revocation = retirement
 		}
 		b.Certificates = append(b.Certificates, ReportedCertificate{certificate, revocation})
 	}
@@ -106,13 +109,13 @@ func (b *reportBuilder) listRevocations(service string) map[string][]Record {
 	return byInstance
 }
 
-// listBatchRevocations maps the decimal index of each revoked certificate to its first Record with operationRevocation.
-func (b *reportBuilder) listBatchRevocations() map[string]*Record {
-	byCertificate := map[string]*Record{}
-	for _, record := range slices.Backward(b.listRecords(Query{Operation: operationRevocation})) {
-		byCertificate[record.Instance] = &Record{Index: record.Index, Time: record.Time, Operation: record.Operation}
+// listBatchRecords maps each certificate or root to its first Record with operationRevocation or operationRetirement.
+func (b *reportBuilder) listBatchRecords(operation string) map[string]*Record {
+	bySubject := map[string]*Record{}
+	for _, record := range slices.Backward(b.listRecords(Query{Operation: operation})) {
+		bySubject[record.Instance] = &Record{Index: record.Index, Time: record.Time, Operation: record.Operation}
 	}
-	return byCertificate
+	return bySubject
 }
 
 func selectOperation(records []Record, operations ...string) []Record {

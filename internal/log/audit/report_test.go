@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
+	"github.com/lomafreight/septet/internal/testing/audittest"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
 )
@@ -78,5 +79,30 @@ func TestHostReportShowsARevocationThatNoRequestNames(t *testing.T) {
 	report := testutil.Must(ReportHost(t.Context(), directory, "h1", time.Time{}, time.Time{}))
 	if revocation := report.Certificates[0].Revocation; revocation == nil || revocation.Index != f.Machine.View().LogSize()-1 {
 		t.Errorf("revocation is %+v, expected the last seal", revocation)
+	}
+}
+
+func TestHostReportShowsTheRetirementOfACertificatesRoot(t *testing.T) {
+	t.Parallel()
+	f, config := newFixture(t), Config{Directory: t.TempDir()}
+	rsaRoot := f.AddRSARoot()
+	issue := audittest.NewIssue("web", "rsa", "")
+	issue.UsesRSA, issue.AcceptsTerms = true, true
+	f.Execute(f.Sign("h1", issue))
+	retirementIndexes := map[bool]int64{}
+	for _, operation := range []schema.Operation{&schema.RetireRSARoot{Root: rsaRoot}, &schema.ReplaceRoot{}} {
+		f.Execute(f.Sign("admin", operation))
+		_, isRSA := operation.(*schema.RetireRSARoot)
+		retirementIndexes[isRSA] = f.Publish().Size - 1
+	}
+	f.expectSuccess(f.runAudit(config), 0)
+	report := testutil.Must(ReportHost(t.Context(), config.Directory, "h1", time.Time{}, time.Time{}))
+	if len(report.Certificates) < 2 {
+		t.Fatalf("the report has %d certificates, expected at least 2", len(report.Certificates))
+	}
+	for _, certificate := range report.Certificates {
+		if expected := retirementIndexes[certificate.Instance == "rsa"]; certificate.Revocation == nil || certificate.Revocation.Index != expected {
+			t.Errorf("instance %s has the revocation %+v, expected entry %d", certificate.Instance, certificate.Revocation, expected)
+		}
 	}
 }

@@ -225,7 +225,7 @@ func ListOperations() []string {
 
 // isBatchOperation reports whether the records with operation describe an effect of a batch, and not an entry.
 func isBatchOperation(operation string) bool {
-	return operation == operationTimeShift || operation == operationRevocation
+	return operation == operationTimeShift || operation == operationRevocation || operation == operationRetirement
 }
 
 func (q *Query) matchesOperation(record *Record) bool {
