@@ -36,3 +36,9 @@ No rule for forgetting prevents the first: until the correction, the state's inp
 - A correction can add 65,536 entries to the CRL, for at most the offset.
 - A raise of the skew adds the certificates that have expired within the difference to the CRL, for about that long.
 - The ring starts empty at the raise to version 5, so a correction to before that leaves no CRL until then. Version 4 forgot an unrevoked certificate by age alone, so a future one from then stays unrevocable.
+
+## Clocks that all fall behind
+
+A step back beyond the ring also stops the CRLs if the clocks were right before it. No rule can avoid that: the batches are the same as those of a correction, after which
+a CRL dated at the new time would omit valid, revoked certificates. The first batch with right clocks has a CRL again (`state.TestCorrectionOfClocksThatFellBehindEndsTheWithholding`).
+The refusal and `septet doctor` advised only `root replace`, which would end every certificate for nothing, and now name the clocks first.

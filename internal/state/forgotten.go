@@ -153,6 +153,6 @@ func (v *View) ExplainMissingPublication() string {
 	if until == 0 {
 		return "the log holds no revocation list yet"
 	}
-	return "the replicas' clocks were set back, which has made more certificates valid again than the state can revoke: there is no CRL until " +
-		until.Time().UTC().Format(time.RFC3339) + ", or until the admins run `septet root replace`"
+	return "the replicas' clocks were set back, which has made more certificates valid again than the state can revoke: there is no CRL until they reach " +
+		until.Time().UTC().Format(time.RFC3339) + "; correct them if they are behind, or else have the admins run `septet root replace`"
 }

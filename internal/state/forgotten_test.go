@@ -57,6 +57,19 @@ func TestRaiseOfTheSkewBeforeACorrectionUndoesNoRevocation(t *testing.T) {
 	h.requireModelAgrees()
 }
 
+// The state cannot tell these batches from those of TestNoListOmitsWhatStateVersion4HasForgotten.
+func TestCorrectionOfClocksThatFellBehindEndsTheWithholding(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t, useVersion4)
+	h.stepClocks(10 * time.Minute)
+	h.accept(h.signParameters(useLatestVersion))
+	h.stepClocks(-5 * time.Minute)
+	requireEqual(t, "the explanation names slow clocks", strings.Contains(h.getView().ExplainMissingPublication(), "correct them if they are behind"), true)
+	h.now += toMilliseconds(5 * time.Minute)
+	h.execute()
+	requireEqual(t, "the first batch with right clocks has a CRL", h.getView().Publication() != nil, true)
+}
+
 func TestNoListOmitsWhatStateVersion4HasForgotten(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t, useVersion4)

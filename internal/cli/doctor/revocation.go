@@ -12,6 +12,6 @@ func (r *Report) checkRevocationLists(s *Observation) {
 	if isAgreed && until != 0 {
 		r.beginCheck("CRL")
 		r.fail("a correction of the clocks has left the cluster without a CRL until "+until.Time().UTC().Format(time.RFC3339),
-			"Run `septet root replace`: see runbooks/clocks.md.")
+			"Correct the replicas' clocks if they are behind. Otherwise run `septet root replace`: see runbooks/clocks.md.")
 	}
 }
