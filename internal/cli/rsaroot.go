@@ -250,7 +250,7 @@ func describeRSAOperation(operation schema.Operation) (string, bool) {
 	case *schema.ActivateRSARoot:
 		return fmt.Sprintf("activate RSA root %d at once", o.Root), true
 	case *schema.RetireRSARoot:
-		return fmt.Sprintf("retire RSA root %d at once", o.Root), true
+		return fmt.Sprintf("retire RSA root %d at once, and remove each extra root in its chain that no other RSA root needs", o.Root), true
 	default:
 		return "", false
 	}

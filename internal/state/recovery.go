@@ -179,16 +179,17 @@ func (t *transaction) adoptRoots(keys *keyState) {
 	roots, adopted := t.editRoots(), keys.Roots
 	adopted.Sequence, adopted.LongerLifetimeEnd = roots.Sequence, roots.LongerLifetimeEnd
 	adopted.Bundle.Version, adopted.Bundle.ExtraRoots = 0, nil
+	isRSARootKept := func(id schema.RSARootID) bool {
+		return slices.Contains(keys.RSARoots, id) && (roots.getRSAStatus(id) == 0 || len(adopted.Bundle.Roots) > 0) && !adopted.isReplacing()
+	}
 	if len(adopted.Bundle.Roots) > 0 {
-		adopted.Bundle.ExtraRoots = keys.mergeExtraRoots(roots.Bundle.ExtraRoots)
+		adopted.Bundle.ExtraRoots = keys.mergeExtraRoots(t.selectKeptExtraRoots(isRSARootKept))
 	}
 	if t.rules.SurvivesClockCorrections && adopted.Alias.Root > roots.LastRootID && !adopted.isReplacing() { // the lost entries have finished a replacement
 		t.deleteRecords(kindForgottenHead, kindForgottenPage)
 	}
 	adopted.RSAKeys, adopted.Bundle.RSARoots, adopted.Bundle.JWTKeys = roots.RSAKeys, roots.Bundle.RSARoots, roots.Bundle.JWTKeys
-	adopted.retainRSARoots(func(id schema.RSARootID) bool {
-		return slices.Contains(keys.RSARoots, id) && (roots.getRSAStatus(id) == 0 || len(adopted.Bundle.Roots) > 0) && !adopted.isReplacing()
-	})
+	adopted.retainRSARoots(isRSARootKept)
 	if *roots = adopted; roots.Rotation != nil && !roots.isGenerating() {
 		roots.Rotation.Deadline = max(t.computeLastCertificateEnd(), t.seal.Age+roots.Rotation.Delay)
 	}

@@ -318,7 +318,13 @@ func (t *transaction) retireRSARoot(id schema.RSARootID) {
 // Workloads would trust the retired root through it.
 func (t *transaction) retainRSAParents(isKept func(schema.RSARootID) bool) {
 	bundle := t.editBundle()
-	bundle.ExtraRoots = slices.DeleteFunc(bundle.ExtraRoots, func(extra schema.ExtraRoot) bool {
+	bundle.ExtraRoots = t.selectKeptExtraRoots(isKept)
+}
+
+// selectKeptExtraRoots returns a copy of the extra roots without those that retainRSAParents removes.
+func (t *transaction) selectKeptExtraRoots(isKept func(schema.RSARootID) bool) []schema.ExtraRoot {
+	bundle := &t.cluster.getRoots().Bundle
+	return slices.DeleteFunc(slices.Clone(bundle.ExtraRoots), func(extra schema.ExtraRoot) bool {
 		isAboveRetired := false
 		for _, root := range bundle.RSARoots {
 			switch {
