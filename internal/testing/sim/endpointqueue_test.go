@@ -28,6 +28,7 @@ func TestIdleLeaderProposesUntilTheQueuedEndpointsAreUpdated(t *testing.T) {
 		require(t, cluster.RunUntil(time.Minute, "the request has committed", func() bool { return submission.Committed != nil }))
 		return submission.Committed.Receipt.Index
 	}
+	commit(&schema.OpenIncarnation{Process: "agent"}) // The adoption of a host's only process queues nothing.
 	id := schema.IncarnationID(commit(&schema.OpenIncarnation{Process: "controller"}))
 	registrations := make([]schema.Operation, instanceCount)
 	for number := range registrations {
