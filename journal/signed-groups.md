@@ -38,3 +38,22 @@ A trace of the relays' calls in that run showed 770 of their 2,560 requests wait
 A paused replica's window stays closed, and its connection lasts for 10 s of silence. So a relay could have a single working replica for those 10 s. A call may now dial another replica once any is full.
 
 A declined copy also reset the window of the required attempts to 1, which costs a distant replica eight round trips. The copies now have a window of their own.
+
+## A relay's windows follow its results
+
+A relay had 2,560 requests at the replicas, 512 at each. At 35,000 a second, 17 relays then allow a request 1.2 s, which is about what it takes. A slow replica held as many as a fast one, and the last relays with a backlog could not take the others' part.
+Both bounds are now the number of results in the last 2 s, and from one to three times the old values. By Little's law they grow until a request takes 2 s, and the excess waits in the replicas' fair queues, where a quiet host overtakes it.
+A cluster that needs longer than 2 s has the old bounds. A host's own backlog keeps them too, since it is [better spread](busy-clients.md).
+
+In the simulator, with r3 at half speed, 45,000 requests took 6.53 s before and 6.02 s after, in one run each.
+
+## Together
+
+`septet-fleet large --hosts 30000 --instances 300000 --resolvers 100 --relays 12 faulty-burst` on one idle machine with 32 cores, alternately. Both commits had the same other work.
+
+| | Seconds | The leader's processor time, s | Mean of the five, s |
+|---|---|---|---|
+| Without the changes above | 17.0, 15.6, 15.4 | 37.2, 34.6, 34.3 | 34.9, 31.2, 30.9 |
+| With them | 11.4, 11.5, 11.2 | 31.6, 30.5, 30.6 | 28.7, 27.7, 27.7 |
+
+The first issuance, which the generator's window bounds, took 26.3, 19.3 and 17.8 s without them, and 21.6, 20.4 and 20.2 s with them.

@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -34,6 +35,7 @@ type forwarder struct {
 	host     *host.Host
 	verifier replyVerifier
 	window   *fairWindow[*forwardedRequest]
+	capacity calling.Capacity
 	backlog  fairshare.Budget[string]
 	stats    ForwardingStats
 	// These are latencyPeriod after the last commit that took less than maxLightLatency, and the last that took more.
@@ -95,6 +97,8 @@ func (f *forwarder) estimateWait() time.Duration {
 
 func (f *forwarder) observeCommit(arrivedAt, sentAt time.Duration) {
 	f.latency, f.queueingDelay = f.host.Now()-sentAt, sentAt-arrivedAt
+	f.capacity.AddResult(f.host.Now())
+	f.window.capacity = f.capacity.GetLimit(submit.MaxRequestsInFlight)
 	if now := f.host.Now(); now-sentAt < maxLightLatency {
 		f.fastUntil = now + latencyPeriod
 	} else {

@@ -182,6 +182,9 @@ func (a *Attempt[K]) recordResult() {
 	if call.IsRedundant {
 		r.resultCount, r.resultAt, r.lastServedNumber = r.resultCount+1, now, max(r.lastServedNumber, a.number)
 	}
+	if call.IsRedundant && call.IsProxied {
+		r.capacity.AddResult(now)
+	}
 	slower := slices.DeleteFunc(slices.Clone(call.attempts), func(other *Attempt[K]) bool { return !other.isSlowerThan(now - a.startedAt) })
 	call.endCall()
 	for _, other := range slower {

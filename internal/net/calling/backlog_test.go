@@ -30,3 +30,22 @@ func TestDeclinedCopyDoesNotCloseTheWindowOfRequiredAttempts(t *testing.T) {
 	f.RunFor(roundTrip + time.Millisecond)
 	f.expectEqual("required attempt count after one round trip", primary.requiredCount-earlierCount, 64)
 }
+
+func TestProxiedBacklogFollowsEachReplicasRate(t *testing.T) {
+	for _, isProxied := range []bool{false, true} {
+		f := newConnectedFixture(t)
+		setBehaviour(f.replicas, serveUnderLoad(4*time.Second))
+		fast, slow := f.replicas[0], f.replicas[1]
+		fast.behaviour = serveUnderLoad(500 * time.Millisecond)
+		for range 30000 {
+			f.startCall(&calling.Call[*replica]{IsRedundant: true, IsProxied: isProxied})
+		}
+		f.RunFor(5 * time.Second)
+		expectedCount := calling.MaxAttemptsPerReplica
+		if isProxied {
+			expectedCount *= 3
+		}
+		f.expectEqual("pending attempt count of the fast replica", len(fast.pending), expectedCount)
+		f.expectEqual("pending attempt count of a slow replica", len(slow.pending), calling.MaxAttemptsPerReplica)
+	}
+}

@@ -204,7 +204,7 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 	r := c.chooseReplica(call, candidates, false)
 	for r != nil && !call.isUrgent() && !r.hasOpenWindow() {
 		if !c.isWindowStuck(r) {
-			if queuedCount -= MaxAttemptsPerReplica - len(r.attempts); queuedCount <= 0 {
+			if queuedCount -= r.countFreeAttempts(); queuedCount <= 0 {
 				break
 			}
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxAttemptsPerReplica bounds the pending attempts at one replica. Further calls go to the next,
+	// MaxAttemptsPerReplica bounds the pending attempts at one replica, unless its Capacity is higher. Further calls go to the next,
 	// since an entry replica has twice the work of the other signers. See journal/busy-clients.md.
 	MaxAttemptsPerReplica = 512
 	// maxSharedWindow bounds the window of a replica that also gets urgent calls. So many requests fit in the 32 KiB
@@ -81,6 +81,8 @@ type replicaState[K comparable] struct {
 	lastDialNumber uint64
 
 	attempts []*Attempt[K]
+	// capacity counts the results of proxied requests. A host's own backlog is better spread over the replicas.
+	capacity Capacity
 	// window bounds unacknowledgedCount. It grows as in TCP's slow start, and a failure resets it to 1,
 	// so that one attempt tests a replica for all the calls. The copies of redundant calls are also bounded by
 	// optionalWindow, which alone is reset by a decline: a loaded replica still takes required attempts.
@@ -300,7 +302,11 @@ func (c *Caller[K]) drawDoubledDelay(initial time.Duration, count int) time.Dura
 	return c.drawDelay(backoff.Double(initial, initial<<maxDoublings, count))
 }
 
-func (r *replicaState[K]) isFull() bool { return len(r.attempts) >= MaxAttemptsPerReplica }
+func (r *replicaState[K]) isFull() bool { return r.countFreeAttempts() <= 0 }
+
+func (r *replicaState[K]) countFreeAttempts() int {
+	return r.capacity.GetLimit(MaxAttemptsPerReplica) - len(r.attempts)
+}
 
 func (r *replicaState[K]) hasOpenWindow() bool {
 	return r.unacknowledgedCount < r.window && (!r.hasHadUrgentCall || r.unacknowledgedCount < maxSharedWindow*max(1, int(r.minRoundTrip/sharedWindowPeriod)))
