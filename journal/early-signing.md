@@ -37,3 +37,10 @@ My first version had a bug that I found by reading and not by a test. If another
 was refused, the predicted head did not exist yet, and the certificate in the same session waited
 for it until the next batch, up to 10 s. A session whose targets become available only in part is now
 abandoned at once.
+
+## Since then
+
+- **A quiet host's request is signed early at any load.** At peak churn on slow machines a replica had 750 requests in progress, against a limit of 964 for a light load. So a slow moment switched early signing off, and cost each
+  request another message delay. [In lanes](vector-products.md) computing a group commitment costs little more than checking one, and the interactive lane's quota bounds both. Backlogs are still signed early only at a light load.
+- **The coordinator aggregates a short session on its event loop.** That takes 5 µs for each target, or about 0.5% of the loop at peak churn. The job that it replaces had two hand-offs, which took 1 to 7 ms together on those machines,
+  judging by the execution's jobs. The gain itself was not measured there.

@@ -14,8 +14,7 @@ const earlyTimeout = time.Second
 // signer answers as soon as it has them itself. That saves a later Sign one message delay. Signers
 // still sign only what their own hosts derive, so a wrong prediction costs nonces and nothing else.
 //
-// It does nothing under load, because each signer must then compute the group commitments itself,
-// which costs three times as much as checking the coordinator's.
+// It does nothing while the interactive lane is closed, since the bulk lane opens no nonce before its message is fixed.
 func (i *Issuer) SignEarly(targets []Target) {
 	for chunk := range slices.Chunk(targets, smallBatchSize) {
 		i.startEarlySession(chunk)

@@ -130,3 +130,17 @@ func TestSignerThatWasSlightlyLateOnceIsChosenAgain(t *testing.T) {
 		t.Errorf("the slowest session took %v, expected none to wait for member 6", latency)
 	}
 }
+
+func TestEarlySessionWaitsForOneJobAfterItsTargets(t *testing.T) {
+	const handOffDelay = 3 * time.Millisecond
+	c := newTestCluster(t, 1)
+	c.runLoad(1, InteractiveLane, 4, 100*time.Millisecond)
+	for _, id := range allMembers {
+		c.nodes[id].config.Scheduler = handOffScheduler{c.clock, handOffDelay}
+	}
+	c.latencies = nil
+	c.runEarlyLoad(1)
+	if latency, expected := c.getLatency(100), oneWayDelay+handOffDelay; latency != expected {
+		t.Errorf("signing took %v of virtual time, expected %v for one delay and the signers' job", latency, expected)
+	}
+}

@@ -284,22 +284,32 @@ func (c *coordinator) distrustPeers(culprits []schema.MemberID, err error) {
 	}
 }
 
+// aggregateShares ends s. A short session takes less time on the loop than the two hand-offs of a job would.
 func (l *coordinatorLane) aggregateShares(s *session) {
 	var signatures []schema.Signature
 	var err error
-	l.config.Scheduler.Go(l.class, func() { signatures, err = s.prepared.Aggregate(s.shares, s.commitments) }, func() {
-		s.failed = err != nil
-		s.prepared, s.shares, s.commitments = nil, nil, nil
-		if invalid, ok := errors.AsType[*frost.InvalidShareError](err); ok {
-			l.distrustPeers(invalid.Culprits, err)
-		}
-		if err == nil {
-			l.finishBatch(s.batch)
-		}
-		l.addHedgeCredit(len(signatures))
-		for i, signature := range signatures {
-			l.finishTask(s.tasks[i], signature, nil)
-		}
-		l.scheduleDispatch()
-	})
+	aggregate := func() { signatures, err = s.prepared.Aggregate(s.shares, s.commitments) }
+	finish := func() { l.finishSession(s, signatures, err) }
+	if l.laneID == BulkLane {
+		l.config.Scheduler.Go(l.class, aggregate, finish)
+		return
+	}
+	aggregate()
+	finish()
+}
+
+func (l *coordinatorLane) finishSession(s *session, signatures []schema.Signature, err error) {
+	s.failed = err != nil
+	s.prepared, s.shares, s.commitments = nil, nil, nil
+	if invalid, ok := errors.AsType[*frost.InvalidShareError](err); ok {
+		l.distrustPeers(invalid.Culprits, err)
+	}
+	if err == nil {
+		l.finishBatch(s.batch)
+	}
+	l.addHedgeCredit(len(signatures))
+	for i, signature := range signatures {
+		l.finishTask(s.tasks[i], signature, nil)
+	}
+	l.scheduleDispatch()
 }

@@ -111,7 +111,7 @@ func (f *Frontend) moveToWindow(s *submission) {
 	}
 }
 
-// ObserveProposal stops resending the requests of batch, and starts their signatures if the load allows.
+// ObserveProposal stops resending the requests of batch, and starts their signatures unless they are a backlog.
 func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 	var positions []int
 	now := f.Scheduler.Now()
@@ -123,8 +123,11 @@ func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 			}
 		}
 	}
-	// A signer that is asked early computes the group commitment, at twice the cost of checking it.
-	if len(positions) > 0 && f.isLoadLight() {
+	// An early session uses the interactive lane, which costs several times as much as that of a backlog.
+	if len(positions) > 0 && !f.isLoadLight() {
+		positions = slices.DeleteFunc(positions, func(position int) bool { return f.window[batch.Digests[position]].selectLane() == issuer.BulkLane })
+	}
+	if len(positions) > 0 {
 		f.signEarly(batch, positions)
 	}
 }
