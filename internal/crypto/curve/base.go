@@ -96,14 +96,18 @@ func (p *Point) MultiplyBase(scalar *edwards25519.Scalar) *Point {
 	return p
 }
 
-// MultiplyBaseAll is MultiplyBase for each scalar. With vector code, that is about twice as fast.
+// MultiplyBaseAll is MultiplyBase for each scalar. With vector code, that is two to six times as fast.
 func MultiplyBaseAll(scalars []edwards25519.Scalar) []Point {
 	products := make([]Point, len(scalars))
 	for start := 0; start < len(scalars); start += baseGroupSize {
 		group := scalars[start:min(start+baseGroupSize, len(scalars))]
 		if hasLanes && len(group) > 1 {
 			workcount.Add(workcount.BaseMultiplication, len(group)) // the simulator's time must not depend on the build
-			multiplyBaseLanes(products[start:], group)
+			if hasWideLanes {
+				multiplyBaseWide(products[start:][:len(group)], group)
+			} else {
+				multiplyBaseLanes(products[start:], group)
+			}
 			continue
 		}
 		for i := range group {

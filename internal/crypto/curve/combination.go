@@ -13,6 +13,8 @@ import (
 const (
 	// minPippengerTerms is the number of terms from which Pippenger's method beats Straus's.
 	minPippengerTerms = 120
+	// minWideTerms is the number of terms from which eight lanes beat both, although their doublings take longer.
+	minWideTerms = 6
 	// strausWidth is the width of the non-adjacent form, whose digits are odd and below 2^(strausWidth-1).
 	strausWidth = 5
 )
@@ -47,6 +49,9 @@ func (c *Combination) AddBaseTerm(scalar *edwards25519.Scalar) { c.AddTerm(scala
 func (c *Combination) Evaluate() Point {
 	workcount.Add(workcount.MultiscalarProduct, 1)
 	workcount.Add(workcount.MultiscalarTerm, len(c.terms))
+	if hasWideLanes && len(c.terms) >= minWideTerms {
+		return evaluateWide(c.terms)
+	}
 	if len(c.terms) < minPippengerTerms {
 		return evaluateStraus(c.terms)
 	}
@@ -59,6 +64,13 @@ func MultiplyAll(scalars []edwards25519.Scalar, points []Point) []Point {
 	workcount.Add(workcount.MultiscalarTerm, len(points))
 	products := make([]Point, len(points))
 	start := 0
+	for ; hasWideLanes && len(points)-start > 1; start += wideLaneCount {
+		terms := make([]term, 0, wideLaneCount)
+		for i := start; i < min(start+wideLaneCount, len(points)); i++ {
+			terms = append(terms, term{newScalarBits(&scalars[i]), &points[i]})
+		}
+		multiplyWide(products[start:][:len(terms)], terms)
+	}
 	for ; hasLanes && len(points)-start >= laneCount-1; start += laneCount {
 		end := min(start+laneCount, len(points))
 		multiplyLanes(products[start:end], scalars[start:end], points[start:end])

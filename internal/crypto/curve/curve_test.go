@@ -128,6 +128,9 @@ func TestCombinationMatchesLibrary(t *testing.T) {
 	for _, count := range []int{0, 2, 5, minPippengerTerms - 1, minPippengerTerms} {
 		check(0, count, 2, 5, 6, 7, 8, 9, 10, 11)
 	}
+	for count := range 40 { // These mix scalars of every length, in whole and incomplete groups of lanes.
+		check(5*count, 6*count)
+	}
 	check(0, len(scalars))
 }
 

@@ -93,24 +93,90 @@ func (a *Affine) HasSmallOrder() bool { return slices.Contains(smallOrderY[:], a
 // SetBytes sets p to the point with the given public encoding, or returns an error if there is
 // none. As ZIP-215 requires, it accepts a y that is not reduced, and a sign bit when x is zero.
 func (p *Point) SetBytes(encoding [32]byte) error {
-	y, sign := fp.Elt(encoding), encoding[31]>>7
+	var x fp.Elt
+	y, numerator, denominator := decodeY(&encoding)
+	if !fp.InvSqrt(&x, &numerator, &denominator) {
+		return errNotOnCurve
+	}
+	p.setRoot(&x, &y, encoding[31]>>7)
+	return nil
+}
+
+// decodeY also returns the fraction x² = (y² - 1) / (d·y² + 1), whose denominator is never 0.
+func decodeY(encoding *[32]byte) (y, numerator, denominator fp.Elt) {
+	y = *encoding
 	y[31] &= 0x7f
-	// x² = (y² - 1) / (d·y² + 1)
-	var x, numerator, denominator fp.Elt
 	fp.Sqr(&numerator, &y)
 	fp.Mul(&denominator, &numerator, &curveD)
 	fp.Sub(&numerator, &numerator, &one)
 	fp.Add(&denominator, &denominator, &one)
-	if !fp.InvSqrt(&x, &numerator, &denominator) {
-		return errNotOnCurve
-	}
-	fp.Modp(&x)
+	return y, numerator, denominator
+}
+
+// setRoot sets p to (x, y), or to (-x, y) if the lowest bit of x is not sign.
+func (p *Point) setRoot(x, y *fp.Elt, sign byte) {
+	fp.Modp(x)
 	if x[0]&1 != sign {
-		fp.Neg(&x, &x)
+		fp.Neg(x, x)
 	}
-	p.x, p.y, p.z = x, y, one
-	fp.Mul(&p.t, &x, &y)
-	return nil
+	p.x, p.y, p.z = *x, *y, one
+	fp.Mul(&p.t, x, y)
+}
+
+// squareRootOfMinusOne is the x of a point of order 4, which has y = 0.
+var squareRootOfMinusOne = func() fp.Elt {
+	var p Point
+	_ = p.SetBytes([32]byte{}) // it is on the curve
+	return p.x
+}()
+
+// minWideRoots is the number of square roots from which eight lanes are faster.
+const minWideRoots = 3
+
+// DecodeAll is SetBytes for each encoding. The result for one that SetBytes rejects is nil. With AVX-512, it is three times as fast.
+func DecodeAll(encodings [][32]byte) []*Point {
+	points, decoded := make([]Point, len(encodings)), make([]*Point, len(encodings))
+	start := 0
+	for ; hasWideLanes && len(encodings)-start >= minWideRoots; start += wideLaneCount {
+		decodeWide(decoded[start:], points[start:], encodings[start:min(start+wideLaneCount, len(encodings))])
+	}
+	for i := start; i < len(encodings); i++ {
+		if points[i].SetBytes(encodings[i]) == nil {
+			decoded[i] = &points[i]
+		}
+	}
+	return decoded
+}
+
+// decodeWide decodes at most wideLaneCount encodings into points, and sets decoded to those that are valid. It follows section 5.1.3 of
+// RFC 8032: for x² = u/v, the candidate u·v³·(u·v⁷)^((p-5)/8) is a root of either u/v or -u/v, if u/v has one.
+func decodeWide(decoded []*Point, points []Point, encodings [][32]byte) {
+	var y, u, v, x, powers [wideLaneCount]fp.Elt
+	for i := range encodings {
+		y[i], u[i], v[i] = decodeY(&encodings[i])
+		fp.Sqr(&powers[i], &v[i])
+		fp.Mul(&x[i], &u[i], &v[i])
+		fp.Mul(&x[i], &x[i], &powers[i])
+		fp.Sqr(&powers[i], &powers[i])
+		fp.Mul(&powers[i], &powers[i], &x[i])
+	}
+	raiseForSquareRootsWide(powers[:len(encodings)])
+	for i := range encodings {
+		fp.Mul(&x[i], &x[i], &powers[i])
+		var sum fp.Elt
+		fp.Sqr(&sum, &x[i])
+		fp.Mul(&sum, &sum, &v[i])
+		fp.AddSub(&sum, &u[i]) // v·x² + u, v·x² - u
+		switch {
+		case fp.IsZero(&u[i]):
+		case fp.IsZero(&sum):
+			fp.Mul(&x[i], &x[i], &squareRootOfMinusOne)
+		default:
+			continue
+		}
+		decoded[i] = &points[i]
+		decoded[i].setRoot(&x[i], &y[i], encodings[i][31]>>7)
+	}
 }
 
 // Normalize scales each point so that z is 1, which makes it cheaper in a Combination, and returns

@@ -10,4 +10,6 @@ func multiplyBaseLanes([]Point, []edwards25519.Scalar) { panic("curve: this buil
 
 const laneCount = 4
 
-func multiplyLanes([]Point, []edwards25519.Scalar, []Point) { panic("curve: this build has no vector code") }
+func multiplyLanes([]Point, []edwards25519.Scalar, []Point) {
+	panic("curve: this build has no vector code")
+}

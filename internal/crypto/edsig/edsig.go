@@ -60,7 +60,7 @@ func verifyEach(items []Item, equations []equation) (invalid []int) {
 type equation struct {
 	index                         int
 	publicKey                     [32]byte
-	commitment, key               curve.Point
+	commitment, key               *curve.Point
 	weight, keyScalar, baseScalar edwards25519.Scalar
 }
 
@@ -70,13 +70,12 @@ func buildEquations(items []Item) (equations []equation, undecodable []int) {
 	var buffer []byte
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
+	commitments, keys := decodePoints(items)
 	for i, weight := range curve.DeriveWeights(seed[:], len(items)) {
 		item := &items[i]
-		key, keyErr := decodeKey(item.PublicKey)
-		e := equation{index: i, publicKey: item.PublicKey, key: key, weight: weight}
+		e := equation{index: i, publicKey: item.PublicKey, commitment: commitments[i], key: keys[i], weight: weight}
 		_, responseErr := e.baseScalar.SetCanonicalBytes(item.Signature[32:])
-		commitmentErr := e.commitment.SetBytes([32]byte(item.Signature[:]))
-		if keyErr != nil || responseErr != nil || commitmentErr != nil {
+		if e.key == nil || e.commitment == nil || responseErr != nil {
 			undecodable = append(undecodable, i)
 			continue
 		}
@@ -103,9 +102,9 @@ func sumEquations(equations []equation) curve.Point {
 	var baseScalar edwards25519.Scalar
 	for i := range equations {
 		e := &equations[i]
-		sum.AddTerm(&e.weight, &e.commitment)
+		sum.AddTerm(&e.weight, e.commitment)
 		keyScalar := keyTerms[e.publicKey].scalar
-		keyTerms[e.publicKey] = keyTerm{*keyScalar.Add(&keyScalar, &e.keyScalar), &e.key}
+		keyTerms[e.publicKey] = keyTerm{*keyScalar.Add(&keyScalar, &e.keyScalar), e.key}
 		baseScalar.Subtract(&baseScalar, &e.baseScalar)
 	}
 	for _, term := range keyTerms { // the order does not affect the sum

@@ -98,12 +98,9 @@ func TestKeyCacheDistinguishesKeysWithOneIndex(t *testing.T) {
 	negatedKey := key
 	negatedKey[31] ^= 0x80
 	for _, expected := range [][32]byte{key, key, negatedKey, key} {
-		point, err := decodeKey(expected)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if actual := curve.Normalize([]curve.Point{point})[0].Bytes(); actual != expected {
-			t.Errorf("decodeKey returns %x, expected %x", actual, expected)
+		_, keys := decodePoints([]Item{{PublicKey: expected}})
+		if actual := curve.Normalize([]curve.Point{*keys[0]})[0].Bytes(); actual != expected {
+			t.Errorf("decodePoints returns %x, expected %x", actual, expected)
 		}
 	}
 }
