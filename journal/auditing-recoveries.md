@@ -20,6 +20,8 @@ The chain's own test, by epoch and size, would let a liar pair a correct member'
 | **The seal's generation if its inclusion is proven; else the size for a committed head; else whether a cosigner's key outlived the recovery** | No assumption on clocks or on the file's author |
 
 The price is that a false cosignature without its seal is unprovable between a recovery and that member's next key rotation, a week by default.
+A correct member may have signed the same bytes with the same key on the dropped branch, so no test of that file can do better. To require a rotation after each recovery
+would not help: a liar does not comply, and its key stays. Only [fresh keys in the link](recovery-as-a-link.md) would, and those lost for other reasons.
 
 ## Who were the admins?
 

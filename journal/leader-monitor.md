@@ -116,6 +116,19 @@ Once a batch of mostly refused requests is executed, it no longer counts as a sl
 ## Open
 
 - A leader can pad batches above 8 KiB within its allowance of waste, and starve two members. Their fetch delays the committed
-  head, which extends every deadline. This is not measured.
+  head, which extends every deadline. In the simulator that does not keep two such leaders in office (table below). One that pads only
+  some batches is not measured.
 - A member learns that all disks have become slow only from its own write, so the first such stall replaces one leader.
 - A site that reaches only four members gets proposals, but no quorum of votes or shares. Its hosts must use another site.
+
+One run each of `sim/worstcase`, with r1 and r2 faulty from the third of 12 s at 270 requests a second. Each row ends with both replaced, except the first two.
+
+| Behaviours | p50, ms | p99, ms | Longest stall, ms |
+|---|---|---|---|
+| None | 58 | 69 | 17 |
+| `starve-minority,no-shares` | 63 | 73 | 28 |
+| The same with `pad-batches` | 64 | 146 | 61 |
+| `slightly-slow-leader,starve-minority,no-shares` | 64 | 106 | 72 |
+| The same with `pad-batches` | 64 | 183 | 95 |
+| `slow-leader,no-cosignatures` | 63 | 154 | 215 |
+| The same with `pad-batches,starve-minority` | 63 | 153 | 214 |

@@ -28,6 +28,12 @@ that exceeds the third largest by more than 65,536 is refused.
 The generation has the same problem, and my first two answers were wrong. With any constant limit, absolute or above the third largest report, the liar claims the limit itself. The honest members sign the limit plus one, the liar
 withholds its signature, and from then on honest members are the implausible ones. The limit is now the Unix time in seconds. No cluster gets near it, and it moves on by itself.
 
+## Why one liar can block five participants
+
+Two absent members and a liar are three faults. No rule can finish without that liar: four signers share only two members with a quorum, and both may be liars, so a link
+could omit a confirmed entry or compete with another link. The correct members cannot tell that execution from the one with a single liar. The recovered cluster would
+also need its vote and its key share for every head. The recovery completes as soon as one absent member starts with its key directory, even without its data.
+
 ## What is kept
 
 The plan keeps the largest decided tree that more than f participants hold. Three earlier faults shape the rule.

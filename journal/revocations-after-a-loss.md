@@ -22,9 +22,13 @@ are not recorded, since they would evict revocations.
 | The creation of the group or operator | does nothing. |
 | Indexes beyond the padding, after a loss of unknown size | lowers them, or a later recovery would repeat them on a host that has since enrolled again. |
 
+The auditor indexes each repeated operation at the recovery entry, so `log search` and `host report` show it.
+
 **Limit.** The list has 16 KiB, since the plan must fit in one entry of 64 KiB. The revocation of a host with a name of 10 characters takes
 24 bytes, or 32 with a token. The list records from which index on it is complete, and the request names the rest as lost.
 Any operator can fill it with repeated revocations, which the request then shows. `state.TestKnownBugLossUndoesTheOldestOfVeryManyRevocations` has that remainder.
+To lift it, the record would hold the hash of older pages, members would keep those in their key directories, the planner would give them to every
+participant, and padding entries would log them. That needs two calls and an entry type, and was not built.
 The revocations by moves are not recorded, since the recovery returns the instance to the host that had it.
 
 **Cost.** Each batch with such an operation rewrites the record in every key directory, with one fsync, and 16 KiB of the state. A recovery link

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strconv"
@@ -204,6 +205,21 @@ func buildBatchRecords(previous, view *state.View) (records []*Record) {
 				addRecord(operationRetirement, issuer)
 			}
 		}
+	}
+	return records
+}
+
+// buildRepeatedRecords describes the lost operations that batch repeats, if it starts a recovery. They have the index of its first entry.
+func (a *Auditor) buildRepeatedRecords(batch *state.SealedBatch, view *state.View) (records []*Record) {
+	entry, isRecovery := batch.Entries()[0].(*schema.RecoveryEntry)
+	if !isRecovery || view.Seal().Generation == a.view.Seal().Generation {
+		return nil
+	}
+	recorded, _ := state.ReadRecordedChanges(&entry.Plan) // The replay has decoded it.
+	for _, operation := range recorded.Repeated {
+		record, _ := a.buildRecord(a.getSize(), &schema.ChangeEntry{Request: schema.Request{Operation: operation}}, view)
+		record.Signer = fmt.Sprint("recovery:", entry.Plan.Generation)
+		records = append(records, &record)
 	}
 	return records
 }

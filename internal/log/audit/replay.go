@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/pipeline"
@@ -123,7 +124,7 @@ func (a *Auditor) acceptBatch(batch *state.SealedBatch, view *state.View, summar
 			a.OnEvent(&Alert{record})
 		}
 	}
-	for _, record := range buildBatchRecords(a.view, view) {
+	for _, record := range slices.Concat(a.buildRepeatedRecords(batch, view), buildBatchRecords(a.view, view)) {
 		if err := a.addRecord(record); err != nil {
 			return err
 		}

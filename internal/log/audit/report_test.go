@@ -106,3 +106,17 @@ func TestHostReportShowsTheRetirementOfACertificatesRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestHostReportShowsARevocationThatARecoveryRepeats(t *testing.T) {
+	t.Parallel()
+	f, dropped, config := newFixture(t), newFixture(t), Config{Directory: t.TempDir()}
+	dropped.Execute(dropped.Sign("admin", &schema.RevokeHost{Host: "h1"}))
+	dropped.Publish()
+	plan := f.PlanRecovery(dropped.Log)
+	f.ApplyRecovery(plan, "admin")
+	f.expectSuccess(f.runAudit(config), 0)
+	report := testutil.Must(ReportHost(t.Context(), config.Directory, "h1", time.Time{}, time.Time{}))
+	if len(report.Revocations) != 1 || report.Revocations[0].Index != plan.Kept.Size || report.Revocations[0].Signer != "recovery:1" {
+		t.Errorf("the revocations are %+v, expected one by recovery 1 at entry %d", report.Revocations, plan.Kept.Size)
+	}
+}
