@@ -29,7 +29,7 @@ func (c endpointCluster) ForwardHeartbeat(scope *sched.Scope, call *protocol.Hea
 }
 
 func (c endpointCluster) SendHeartbeat(scope *sched.Scope, member *schema.Member, call *protocol.Heartbeat, done func(*protocol.HeartbeatReply)) {
-	peers.CallMember(c.Peers, scope, member, call, func(reply *protocol.HeartbeatReply, _ error) { done(reply) })
+	peers.CallMemberAsFallback(c.Peers, scope, member, call, func(reply *protocol.HeartbeatReply, _ error) { done(reply) })
 }
 
 func (c endpointCluster) SendDatagram(scope *sched.Scope, address string, payload []byte, receive func([]byte)) {

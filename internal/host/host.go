@@ -98,7 +98,7 @@ func New(config Config) (*Host, error) {
 		Resolver: names.ResolverConfig{Random: config.Entropy, Continuous: config.KeepNamesFresh, Mirror: config.MirrorNames, Heartbeats: h.newVersion3Emitter()},
 	})
 	h.Revocations = revocation.New(e, revocation.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, Lookups: h.Lookups, Interval: config.RevocationInterval, IsRelay: config.IsRelay})
-	h.Renewals = renewal.New(e, renewal.Config{Trust: store, Submitter: h.Submitter, Revocations: h.Revocations})
+	h.Renewals = renewal.New(e, renewal.Config{Trust: store, Submitter: h.Submitter, Revocations: h.Revocations, Expedite: h.Peers.Expedite})
 	h.startReconciler(&config)
 	if config.MirrorNames {
 		e.Lifetime.After(0, func() { h.Lookups.KeepStarting(func(*names.Resolver) {}) })

@@ -184,6 +184,9 @@ func (r *Resolver) sendRequest(e *exchange, a *attempt, withSelection bool) {
 		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
 	}
 	a.sync(wire.Marshal(&request), func(payload []byte, err error) {
+		if a.isAtRelay && err == nil {
+			r.relayHealth.RecordAnswer(r.config.Scheduler.Now())
+		}
 		switch refusal := getRefusal(err); {
 		case a.hasEnded:
 		case refusal != nil && refusal.Code == schema.NotFound && !withSelection:
@@ -252,7 +255,7 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	now := r.config.Scheduler.Now()
 	r.sessionServer, r.correctLatency = winner.server, e.boundCorrectLatency(r.config.Cluster.Chain().Latest().MaxFaulty(), now)
 	winner.finish(nil)
-	r.updateRelayChoice(e, winner)
+	r.recordWinner(e, winner)
 	r.lastLatency, r.maxRelayHedgeInterval = now-winner.startedAt, boundRelayHedgeInterval(e.base, verified.view)
 	if verified.view.fill != nil {
 		r.continueFill(verified)
@@ -279,8 +282,8 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 func (r *Resolver) failExchange(e *exchange, summary error) {
 	err := e.describeFailure(summary)
 	retryAt := max(e.startedAt+RefreshInterval, r.config.Scheduler.Now()+backoff.Draw(rand.New(r.random), minHedgeInterval/2, minHedgeInterval*3/2))
-	r.resetRelayChoice(e)
-	r.correctLatency = 0
+	r.refillStaleMirror(e)
+	r.isHeadRelayed, r.correctLatency = false, 0
 	if e.nonce == nil {
 		r.nextSyncAt, r.isSuspended = retryAt, r.owner != nil && !r.isRequired
 		r.failStaleWatches(err)

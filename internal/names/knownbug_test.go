@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// A resolver has one sync in flight, and so has its relay. The resolver reaches only the relay.
-func TestKnownBugLateCommitsRefuseLookupsBehindARelay(t *testing.T) {
-	f := newLateCommitFixture(t, 1, 2*time.Second)
-	for end := f.clock.Now() + 20*time.Second; f.clock.Now() < end; f.clock.RunFor(10 * time.Millisecond) {
+// A relay has one round in flight. The resolver reaches only the relay, and its sync arrives just after the first slow round has begun.
+func TestKnownBugSuddenCommitDelayRefusesLookupsOnceBehindARelay(t *testing.T) {
+	f := newLateCommitFixture(t, 1, 2*time.Second, 520*time.Millisecond)
+	for end := f.clock.Now() + 5*time.Second; f.clock.Now() < end; f.clock.RunFor(10 * time.Millisecond) {
 		if _, err := f.resolver.Lookup(allWebQuery); err != nil {
+			f.clock.RunFor(500 * time.Millisecond)
+			f.requireNoRefusal(allWebQuery, 20*time.Second)
 			return
 		}
 	}

@@ -157,12 +157,12 @@ func TestPacedResolverDoesNotHedgeAnOrdinaryDelay(t *testing.T) {
 // With two members down, every head waits for the slowest of the others, which the rest are ahead of.
 func TestLateCommitsRefuseNoLookup(t *testing.T) {
 	for relayCount, commitDelay := range []time.Duration{2 * time.Second, 1100 * time.Millisecond} {
-		newLateCommitFixture(t, relayCount, commitDelay).requireNoRefusal(allWebQuery, 20*time.Second)
+		newLateCommitFixture(t, relayCount, commitDelay, 0).requireNoRefusal(allWebQuery, 20*time.Second)
 	}
 }
 
-// newLateCommitFixture returns five replicas that commit each head commitDelay after they have cosigned it.
-func newLateCommitFixture(t *testing.T, relayCount int, commitDelay time.Duration) *fixture {
+// newLateCommitFixture returns five replicas that commit each head commitDelay after they have cosigned it, from offset on.
+func newLateCommitFixture(t *testing.T, relayCount int, commitDelay, offset time.Duration) *fixture {
 	f, relays := newRelayFixture(t, relayCount)
 	for range 8 { // These keep the relay's rounds back to back.
 		_, client := f.NewResolver(names.ResolverConfig{Continuous: true}, relays...)
@@ -170,6 +170,7 @@ func newLateCommitFixture(t *testing.T, relayCount int, commitDelay time.Duratio
 		f.clock.RunFor(130 * time.Millisecond)
 	}
 	f.requireCurrent("web")
+	f.clock.RunFor(offset)
 	f.setDown(true, 6, 7)
 	sched.Every(f.clock, 100*time.Millisecond, func() {
 		f.Log.Commit()

@@ -2,6 +2,7 @@ package names
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -13,9 +14,17 @@ const (
 	// A relay fetches 40 consistency proofs a second, with a burst of 80. Any resolver can ask for them,
 	// and they share a replica's query limit with the checks of keys.
 	fetchCost, fetchBurst = 25 * time.Millisecond, 2 * time.Second
+	// A sync that arrives during a round waits for two. From slowRoundDuration on, two such syncs in a row nearly take MaxStaleness.
+	slowRoundDuration = time.Second
+	// The round after a slow one starts slowRoundPause after the last cohort, and has no nonce that has waited for maxNonceWait.
+	slowRoundPause, maxNonceWait = 3 * cohortInterval, 400 * time.Millisecond
 )
 
-var errFilling = schema.Refuse(schema.Unavailable, "relay is filling its mirror")
+var (
+	errFilling = schema.Refuse(schema.Unavailable, "relay is filling its mirror")
+	// errOldNonce has the code after which a resolver repeats its sync at once, with its selection and a new nonce.
+	errOldNonce = schema.Refuse(schema.NotFound, "sync has waited for a slow round, and needs a new nonce")
+)
 
 // An Upstream is a Relay's access to the replicas. The rules of Cluster apply.
 type Upstream interface {
@@ -151,8 +160,28 @@ func (r *Relay) completeRound(previous *schema.Head, verified *update) {
 		r.queueReply(pending)
 	}
 	r.open = nil
+	if r.server.config.Scheduler.Now()-verified.startedAt >= slowRoundDuration {
+		r.gatherResolvers()
+	}
 	r.server.startWorkers()
 	r.scheduleRound()
+}
+
+// gatherResolvers follows a slow round. It lets all resolvers join the next with new nonces, so that each sync takes one round.
+func (r *Relay) gatherResolvers() {
+	now := r.server.config.Scheduler.Now()
+	r.nextStartAt = now.Truncate(cohortInterval) + slowRoundPause + time.Millisecond
+	r.mirror.refreshAt = r.nextStartAt
+	if r.server.isSaturated() { // It would refuse the selections.
+		return
+	}
+	r.waiting = slices.DeleteFunc(r.waiting, func(pending *pendingSync) bool {
+		isOld := !pending.isNewSession && now-pending.admittedAt >= maxNonceWait
+		if isOld {
+			r.server.refuseSync(pending, errOldNonce)
+		}
+		return isOld
+	})
 }
 
 // failRound refuses the open round. The next one starts when the mirror retries.

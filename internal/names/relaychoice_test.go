@@ -147,3 +147,53 @@ func TestSlowLiarsDoNotHoldTheRoundsOfARelay(t *testing.T) {
 		}
 	}
 }
+
+// The resolver reaches no replica. The delay begins at each point of its interval.
+func TestLateCommitsRefuseNoLookupBehindARelay(t *testing.T) {
+	newLateCommitFixture(t, 1, 2*time.Second, 0).requireNoRefusal(allWebQuery, 20*time.Second)
+	for _, commitDelay := range []time.Duration{1300 * time.Millisecond, 1700 * time.Millisecond} {
+		for offset := time.Duration(0); offset < names.RefreshInterval; offset += 130 * time.Millisecond {
+			t.Run(fmt.Sprint(commitDelay, " after ", offset), func(t *testing.T) {
+				newLateCommitFixture(t, 1, commitDelay, offset).requireNoRefusal(allWebQuery, 20*time.Second)
+			})
+		}
+	}
+}
+
+// The lookup arrives during a sync that the relays delay, and then needs one of its own.
+func TestSlowRelaysDelayNoFirstLookupBeyondAQuerysTimeout(t *testing.T) {
+	for offset := time.Duration(0); offset < 4*time.Second; offset += 170 * time.Millisecond {
+		f, relays := newRelayFixture(t, 3)
+		f.requireCurrent("web")
+		for _, relay := range relays {
+			relay.ReplyDelay = 2300 * time.Millisecond
+		}
+		f.clock.RunFor(offset)
+		var outcomes []error
+		f.resolver.Resolve(names.Query{Service: "uncached"}, func(_ names.Answer, err error) { outcomes = append(outcomes, err) })
+		if f.clock.RunFor(3500 * time.Millisecond); len(outcomes) != 1 || outcomes[0] != nil {
+			t.Errorf("a lookup after %v has the outcomes %v within 3.5 s, expected an answer", offset, outcomes)
+		}
+	}
+}
+
+func TestMirrorThatReachesOnlyRelaysRefillsAfterAPause(t *testing.T) {
+	f, relays := newRelayFixture(t, 3)
+	f.resolver, f.client = f.NewResolver(names.ResolverConfig{Mirror: true}, relays...)
+	f.client.IsPartitioned = true
+	f.requireCurrent("web")
+	for _, relay := range relays {
+		relay.Down = true
+	}
+	for count := range 30 {
+		f.Commit(namestest.MakeEndpoints("web", 4+count)...)
+		f.clock.RunFor(time.Second)
+	}
+	for _, relay := range relays {
+		relay.Down = false
+	}
+	if !f.clock.RunUntil(30*time.Second, func() bool { return f.resolver.Status().TTL > 0 }) {
+		t.Fatalf("mirror has the status %+v, expected a fresh one", f.resolver.Status())
+	}
+	f.requireCurrent("web")
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -106,7 +107,9 @@ type Resolver struct {
 	statedQueueDelay time.Duration
 	// mustReduce is set if the last sync was large and slow, although the server had no queue.
 	mustReduce bool
-	relays     relayChoice
+	// isHeadRelayed is set if a relay has answered the last sync.
+	isHeadRelayed bool
+	relayHealth   *calling.RelayHealth
 	// relayQueries are those of WatchRelays.
 	relayQueries []Query
 	// downstream is the Relay whose mirror this Resolver is, or nil.
@@ -140,7 +143,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
-	r := &Resolver{config: config, random: rand.NewChaCha8(seed)}
+	r := &Resolver{config: config, random: rand.NewChaCha8(seed), relayHealth: new(calling.RelayHealth)}
 	if config.Heartbeats != nil {
 		config.Heartbeats.GetWallTime = config.Scheduler.WallTime
 	}
@@ -181,6 +184,9 @@ func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 			r.startFallback()
 		}
 		r.waiters = append(r.waiters, waiter{query: query, deadline: r.config.Scheduler.Now() + waiterTimeout, done: done})
+		if len(r.waiters) == 1 {
+			r.limitLookupDelay()
+		}
 		r.resolveInFallback(query)
 		r.scheduleExchange()
 	}

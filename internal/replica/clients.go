@@ -25,6 +25,13 @@ type clientConnection struct {
 }
 
 func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
+	removeFallback := func() {}
+	if conn.IsFallback() {
+		if removeFallback = n.node.AddFallback(conn.PeerKey(), conn.GetAccount(), conn.Close); removeFallback == nil {
+			conn.Close()
+			return transport.Handlers{}
+		}
+	}
 	c := &clientConnection{network: n, conn: conn, releaseShare: func() {}}
 	c.replies = protocol.NewReplyPacker(n.loop, c.sendFrame)
 	resumeReads := conn.PauseReads()
@@ -34,6 +41,7 @@ func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
 		resumeReads()
 	})
 	return transport.Handlers{OnFrame: c.receiveCall, OnClose: func(error) {
+		removeFallback()
 		n.loop.PostForClient(fairshare.PriorityConnection, conn.GetAccount(), c.closeSession)
 	}}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -26,6 +27,8 @@ const (
 	datagramBufferLength = 8 << 20
 	// datagramAccount is the share of the loop of all datagrams, whose source addresses prove nothing.
 	datagramAccount = "datagrams"
+	// startingRetryDelay is the RetryAfter of a dial request while the node loads its state.
+	startingRetryDelay = 4 * time.Second
 )
 
 // A datagramService answers heartbeats and dial probes. It does so already while the node loads its state, since the hosts
@@ -55,10 +58,12 @@ func (p *process) serveDatagrams(address net.Addr) *datagramService {
 // answerProbe returns nil unless payload is a dial probe.
 func (s *datagramService) answerProbe(payload []byte, sender net.Addr) []byte {
 	if !s.isNodeOpen.Load() {
-		return protocol.AnswerDialProbe(payload, func(protocol.DialProbe) (protocol.DialDecision, uint64) { return protocol.DialUnavailable, 0 })
+		return protocol.AnswerDialRequest(payload, func(*protocol.DialRequest) protocol.DialResponse {
+			return protocol.DialResponse{Decision: protocol.DialUnavailable, RetryAfter: startingRetryDelay}
+		})
 	}
 	address, _ := sender.(*net.UDPAddr)
-	return s.node.AnswerDialProbe(payload, fairshare.GetSource(net.TCPAddrFromAddrPort(address.AddrPort())).String())
+	return s.node.AnswerDialRequest(payload, fairshare.GetSource(net.TCPAddrFromAddrPort(address.AddrPort())).String())
 }
 
 // recordRows returns nil if the replica stops.

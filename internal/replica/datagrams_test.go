@@ -17,7 +17,9 @@ import (
 var encodedProbe, encodedGrant = wire.Marshal(&protocol.DialProbe{Nonce: 9}), wire.Marshal(&protocol.DialAnswer{Decision: protocol.DialGranted, Nonce: 9})
 
 func grantEveryProbe(payload []byte, _ net.Addr) []byte {
-	return protocol.AnswerDialProbe(payload, func(protocol.DialProbe) (protocol.DialDecision, uint64) { return protocol.DialGranted, 0 })
+	return protocol.AnswerDialRequest(payload, func(*protocol.DialRequest) protocol.DialResponse {
+		return protocol.DialResponse{Decision: protocol.DialGranted}
+	})
 }
 
 // A connected socket accepts only an answer from the address that it has dialled.

@@ -66,7 +66,7 @@ var containers = []container{
 	}},
 	{"a request", schema.MaxRequestLength, []wire.Message{&schema.Request{}}},
 	{"Committed.Publication", replyLength, []wire.Message{&schema.Bundle{}}},
-	{"a datagram", heartbeat.MaxDatagramLength, []wire.Message{&protocol.DialProbe{}, &protocol.DialAnswer{}}},
+	{"a datagram", heartbeat.MaxDatagramLength, []wire.Message{&protocol.DialProbe{}, &protocol.DialAnswer{}, &protocol.DialRequest{}, &protocol.DialResponse{}}},
 	{"a leaf of a delta.Partial", math.MaxUint16, []wire.Message{&nametrie.Leaf{}}},
 	{"a record of the auditor's index", math.MaxUint16, []wire.Message{&audit.Record{}}},
 }

@@ -387,7 +387,7 @@ var mutants = []mutant{
 	},
 	{
 		"a relay can steer every direct heartbeat to a liar", "internal/names/heartbeat/sender.go",
-		"d.failed = append(d.failed, d.fallbackMember)", "",
+		"d.failed = append(d.failed, d.fallbackMembers...)", "",
 		"internal/names/heartbeat", "RelaysAndTwoLiarsCannotSilenceAHostWithoutDatagrams",
 	},
 	{

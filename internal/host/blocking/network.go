@@ -43,9 +43,9 @@ func (s *socket) Close() { s.cancel() }
 
 func (n *network) Dial(address string, hostKey ed25519.PrivateKey, handler peers.Handler) peers.Socket {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &socket{cancel: cancel}
+	s, ticket := &socket{cancel: cancel}, handler.GetTicket()
 	n.readers.Go(func() {
-		conn, err := n.dialReplica(ctx, address, hostKey)
+		conn, err := n.dialReplica(ctx, address, hostKey, ticket)
 		if err == nil {
 			s.ReplicaConn = conn
 			context.AfterFunc(ctx, conn.Close)
@@ -57,7 +57,10 @@ func (n *network) Dial(address string, hostKey ed25519.PrivateKey, handler peers
 	return s
 }
 
-func (n *network) dialReplica(ctx context.Context, address string, hostKey ed25519.PrivateKey) (*transport.ReplicaConn, error) {
+func (n *network) dialReplica(ctx context.Context, address string, hostKey ed25519.PrivateKey, ticket *protocol.DialRequest) (*transport.ReplicaConn, error) {
+	if ticket != nil {
+		return n.dialer.DialAsFallback(ctx, address, hostKey, ticket)
+	}
 	if n.relayGenesis != nil && hostKey != nil {
 		return n.dialer.DialAsRelay(ctx, address, hostKey, *n.relayGenesis)
 	}

@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -143,20 +142,20 @@ func (c *call) callReplicas() {
 		c.policy.IsLinkIdle = (*Peer).isLinkIdle
 	}
 	c.set.getCaller().Start(c.policy)
-	if c.options.IsRedundant && !c.needsDialProbe() {
+	if c.options.IsRedundant && c.relayed == nil {
 		c.set.ScheduleQuorumProbe(c.scope, func(p *Peer) bool { return slices.Contains(c.asked, p) })
 	}
 }
 
 func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
-	if peer := attempt.Replica; !peer.isRelay && c.needsDialProbe() && peer.getConnectionState() == calling.Disconnected {
-		return c.sendUnlessRefused(attempt)
+	if c.relayed != nil && !attempt.Replica.isRelay && c.set.HasRelays() {
+		return c.sendWithGrant(attempt)
 	}
-	return c.startExchange(attempt)
+	return c.startExchange(attempt.Replica.Connect(), attempt)
 }
 
-func (c *call) startExchange(attempt *calling.Attempt[*Peer]) (cancel func()) {
-	started := attempt.Replica.Connect().startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
+func (c *call) startExchange(connection *Connection, attempt *calling.Attempt[*Peer]) (cancel func()) {
+	started := connection.startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
 	c.exchanges = append(c.exchanges, started)
 	if c.options.OnAttempt != nil {
 		c.options.OnAttempt(attempt.Replica)
@@ -195,6 +194,7 @@ func (c *call) getAttemptMessage(attempt *calling.Attempt[*Peer]) protocol.Messa
 // cancelPolicies lets no further attempt start, and returns what each relay and replica did last.
 func (c *call) cancelPolicies() (failures []calling.Failure[*Peer]) {
 	if c.relayed != nil {
+		c.moveToQueue(nil)
 		failures = c.relayed.policy.Cancel()
 	}
 	if c.policy != nil {
@@ -262,7 +262,7 @@ func (c *call) finishAttempt(e *exchange, err error, mayBeForwarded bool) {
 		err = protocol.RefuseFor(time.Second, schema.Unavailable, "%s", refusal.Reason)
 	}
 	e.attempt.Finish(e.connection.getCurrentMemberID(), err)
-	if c.relayed != nil {
+	if c.relayed != nil && c.options.Route == ViaRelays {
 		c.observeAttempt(e.attempt.Replica, err)
 	}
 	if c.isVerifying = false; err == nil {
@@ -275,9 +275,6 @@ func (c *call) finishAttempt(e *exchange, err error, mayBeForwarded bool) {
 func (c *call) endCall(err error) {
 	if c.relayed != nil { // A result ends only the policy of its own tier.
 		c.cancelPolicies()
-		if c.relayed.submit != nil && errors.Is(err, context.DeadlineExceeded) {
-			c.set.recordUnservedRequest(c.relayed.submit, c.relayed.waitStart)
-		}
 	}
 	c.state = ended
 	c.cancelExchanges()

@@ -15,8 +15,10 @@ import (
 	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/host/trust"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -33,6 +35,8 @@ const (
 	// standbyTimeout is how long an unused connection to a further relay or to one of the first f+1 replicas stays open. So a
 	// busy host keeps f+1 connections and an idle host one. See journal/calling-policy.md.
 	standbyTimeout = 30 * time.Second
+	// fallbackIdleTimeout keeps a connection with a ticket open from one heartbeat to the next.
+	fallbackIdleTimeout = heartbeat.Interval + time.Second
 )
 
 var (
@@ -59,6 +63,8 @@ type Connection struct {
 	peer    *Peer
 	set     *Set
 	hostKey ed25519.PrivateKey
+	// ticket is nil unless a host with relays has opened the connection in their place.
+	ticket *protocol.DialRequest
 	// scope is cancelled with the reason for which the connection closes.
 	scope  *sched.Scope
 	socket Socket
@@ -80,9 +86,10 @@ type Connection struct {
 	isUnanswered    bool
 }
 
-func openConnection(p *Peer) *Connection {
+// openConnection takes a ticket, or nil.
+func openConnection(p *Peer, ticket *protocol.DialRequest) *Connection {
 	s := p.set
-	c := &Connection{peer: p, set: s, hostKey: s.config.GetHostKey(), scope: s.env.Lifetime.NewChild(), pending: map[uint64]*exchange{}}
+	c := &Connection{peer: p, set: s, hostKey: s.config.GetHostKey(), ticket: ticket, scope: s.env.Lifetime.NewChild(), pending: map[uint64]*exchange{}}
 	c.requests = protocol.NewCallPacker(s.env, c.sendRequests)
 	c.Session = s.config.Trust.NewSession(c.scope, c)
 	if c.scope.Err() != nil {
@@ -111,6 +118,9 @@ func (c *Connection) releaseSocket() {
 	}
 	c.settled.Publish(c.scope.Err())
 }
+
+// GetTicket implements Handler.
+func (c *Connection) GetTicket() *protocol.DialRequest { return c.ticket }
 
 // IsRelay implements trust.Peer.
 func (c *Connection) IsRelay() bool { return c.peer.isRelay }
@@ -166,18 +176,31 @@ func (c *Connection) tryAuthenticate(key schema.PublicKey) bool {
 
 // HandleClose implements Handler.
 func (c *Connection) HandleClose(err error) {
-	switch {
-	case c.scope.Err() != nil:
-	case c.state != dialing:
+	if c.scope.Err() != nil {
+		return
+	}
+	isRefused := errors.Is(err, transport.ErrHandshakeRefused)
+	if c.ticket != nil && isRefused {
+		c.peer.recordRefusedTicket(c.ticket)
+	}
+	if c.state != dialing {
 		c.scope.Cancel(fmt.Errorf("connection failed: %w", err))
-	default:
-		c.scope.Cancel(fmt.Errorf("unreachable: %w", err))
+		return
+	}
+	c.scope.Cancel(fmt.Errorf("unreachable: %w", err))
+	if c.peer.isRelay && !isRefused {
+		c.set.checkRelayReachability()
 	}
 }
 
 // HandleFrame implements Handler.
 func (c *Connection) HandleFrame(frame *protocol.Frame) {
 	c.isUnanswered = false
+	if c.peer.isRelay {
+		c.set.fallback.health.RecordAnswer(c.set.env.Now())
+	} else if c.ticket != nil {
+		c.peer.grant.ticketCount, c.peer.grant.ticketAt = 0, 0
+	}
 	for _, reply := range frame.Unpack() {
 		if e := c.pending[reply.CallID]; e != nil { // Otherwise the exchange was cancelled.
 			e.handleReply(reply.Message)
@@ -210,7 +233,9 @@ func (c *Connection) getIdleTimeout() time.Duration {
 		return math.MaxInt64
 	case c.peer.isRelay:
 		return standbyTimeout
-	case c.set.HasRelays() && !c.set.relays.isBypassed(c.set.env.Now()):
+	case c.ticket != nil && c.set.HasRelays():
+		return fallbackIdleTimeout
+	case c.set.HasRelays():
 		return idleCheckInterval
 	}
 	switch rank := slices.Index(c.set.RankReplicas(), c.peer); {

@@ -7,237 +7,216 @@ import (
 	"github.com/lomafreight/septet/internal/base/backoff"
 	"github.com/lomafreight/septet/internal/base/quorum"
 	"github.com/lomafreight/septet/internal/base/sched"
-	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/host/env"
+	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
 )
 
-// A host cannot tell a lying relay from one that waits for the replicas. So its stalled calls go to the replicas once it has collected
-// the dial grants of f+1. One of those is correct, and has counted the host. See journal/dial-grants.md.
+// A host cannot tell a lying relay from one that waits for the replicas, so each replica decides whether the host may connect.
+// The host asks by datagram. Where datagrams are blocked, it dials with the request as its ticket. See journal/fallback-design.md.
 const (
-	grantPollTimeout = 500 * time.Millisecond
-	// The delay after a round of probes doubles from minProbeDelay, until the host is admitted or none is needed for maxProbeDelay.
-	minProbeDelay, maxProbeDelay = time.Second, 16 * time.Second
-	// A refusal of a grant shows for refusalLifetime that datagrams reach the replica.
-	refusalLifetime = 3 * maxProbeDelay
-	// An attacker that shares the host's address, or has very many, can take all its grants. So a host admits itself once it has
-	// waited for minForcedDelay, and up to forcedDelayPerRelay for each counted relay.
-	minForcedDelay, forcedDelayPerRelay = 4 * time.Minute, 24 * time.Second
-	// answerTimeout lets a grant count after the poll that has asked for it.
-	answerTimeout = 2 * grantPollTimeout
+	// A replica that has not answered is asked again after a backoff within these bounds.
+	minSilenceDelay, maxSilenceDelay = time.Second, 16 * time.Second
+	// A dial without a grant is repeated after a backoff within these bounds, unless it succeeds.
+	minTicketDelay, maxTicketDelay = 4 * time.Second, time.Minute
 )
 
-// A grantCollector probes the replicas while any call waits for admission.
-type grantCollector struct {
-	// progress is published after each round, and at the admission.
-	progress      sched.Event[struct{}]
-	waiterCount   int
-	isRunning     bool
-	admittedUntil time.Duration
-	// failureCount counts the rounds since the last admission. The next may start at nextProbeAt.
-	failureCount int
-	nextProbeAt  time.Duration
-	// waitDuration sums the time of those rounds, and of those before a pause of less than minForcedDelay.
-	waitDuration time.Duration
-	// lastIndex selects the replica whose turn was the last.
-	lastIndex int
-	// records has an entry for each address that was probed.
-	records map[string]*probeRecord
+var (
+	errDialDeclined       = protocol.RefuseFor(time.Second, schema.Overloaded, "replica grants no dial to a host that has relays")
+	errReplicaUnavailable = protocol.RefuseFor(time.Second, schema.Unavailable, "replica is starting, or has no quorum")
+)
+
+// A grantState is what a host with relays knows about the admission of one replica.
+type grantState struct {
+	// grantedUntil ends the last grant, which covers one dial unless isSpent.
+	grantedUntil time.Duration
+	isSpent      bool
+	refusals     [protocol.DialPurposeCount]dialRefusal
+	// silenceCount counts the requests since the last answer. The last of those has timed out at silentAt, and the next may follow at askAt.
+	silenceCount    int
+	silentAt, askAt time.Duration
+	// ticketCount counts the dials without a grant since the last connection. The next may follow at ticketAt.
+	ticketCount int
+	ticketAt    time.Duration
+	requests    [protocol.DialPurposeCount]env.SharedOperation
+	dialRequester
 }
 
-type probeRecord struct {
-	cookie uint64
-	// decision is the last for protocol.DialForCalls. A grant is kept until the admission, so contention wastes none, and a refusal until refusedUntil.
-	decision     protocol.DialDecision
-	refusedUntil time.Duration
+// A dialRefusal holds until retryAt.
+type dialRefusal struct {
+	err     error
+	retryAt time.Duration
 }
 
-func (r *probeRecord) isGranted() bool { return r.decision == protocol.DialGranted }
+func (p *Peer) getGrantState() *grantState {
+	if p.grant == nil {
+		p.grant = new(grantState)
+	}
+	return p.grant
+}
 
-func (r *probeRecord) isRefusing(now time.Duration) bool { return now < r.refusedUntil }
+// hasGrant reports whether the host may use or open a connection for purpose. Calls that can wait need a new grant for an open
+// connection too: they overtake the queue of a relay, so their host would otherwise stay for a whole backlog.
+func (p *Peer) hasGrant(purpose protocol.DialPurpose) bool {
+	g := p.getGrantState()
+	isCurrent := p.set.env.Now() < g.grantedUntil
+	if p.getConnectionState() == calling.Disconnected {
+		return isCurrent && !g.isSpent
+	}
+	return isCurrent || purpose != protocol.DialForCalls
+}
 
-func (g *grantCollector) getRecord(address string) *probeRecord {
-	if g.records[address] == nil {
-		if g.records == nil {
-			g.records = map[string]*probeRecord{}
+func (p *Peer) isRefusing(purpose protocol.DialPurpose) bool {
+	return p.set.env.Now() < p.getGrantState().refusals[purpose].retryAt
+}
+
+// getNextRequestTime returns the earliest time for a datagram with purpose.
+func (p *Peer) getNextRequestTime(purpose protocol.DialPurpose) time.Duration {
+	g := p.getGrantState()
+	return max(g.refusals[purpose].retryAt, g.askAt)
+}
+
+func (p *Peer) needsRequest(purpose protocol.DialPurpose) bool {
+	return !p.hasGrant(purpose) && p.set.env.Now() >= p.getNextRequestTime(purpose)
+}
+
+// listGrantors returns the members, or the configured addresses of a host without an epoch chain, most preferred first.
+func (s *Set) listGrantors() []*Peer {
+	hasChain := s.config.Trust.GetChain() != nil
+	return slices.DeleteFunc(s.RankReplicas(), func(p *Peer) bool { return hasChain && p.loggedMember == nil })
+}
+
+// hasCorrectMatch reports whether more replicas match than may be faulty.
+func (s *Set) hasCorrectMatch(matches func(*Peer) bool) bool {
+	grantors := s.listGrantors()
+	maxFaulty := quorum.MaxFaulty(len(grantors))
+	return len(slices.DeleteFunc(grantors, func(p *Peer) bool { return !matches(p) })) > maxFaulty
+}
+
+// isRefused reports whether f+1 replicas refuse purpose. One of those is correct, and has said when to ask again.
+func (s *Set) isRefused(purpose protocol.DialPurpose) bool {
+	return s.hasCorrectMatch(func(p *Peer) bool { return p.isRefusing(purpose) })
+}
+
+// mayDialWithTicket reports whether p has just been silent, and datagrams seem to be blocked: f+1 replicas are silent, and at most f answer.
+func (p *Peer) mayDialWithTicket(purpose protocol.DialPurpose) bool {
+	s, g, now := p.set, p.getGrantState(), p.set.env.Now()
+	if g.silenceCount == 0 || now > g.silentAt+maxSilenceAge || now < g.ticketAt || s.isRefused(purpose) {
+		return false
+	}
+	isSilent := func(other *Peer) bool { return other.getGrantState().silenceCount > 0 }
+	mayAnswer := func(other *Peer) bool { return !isSilent(other) }
+	return s.hasCorrectMatch(isSilent) && !s.hasCorrectMatch(mayAnswer)
+}
+
+// checkGrant returns nil if the host may call p for purpose.
+func (p *Peer) checkGrant(purpose protocol.DialPurpose) error {
+	switch {
+	case p.hasGrant(purpose) || p.mayDialWithTicket(purpose):
+		return nil
+	case p.isRefusing(purpose):
+		return p.grant.refusals[purpose].err
+	default:
+		return calling.ErrNoResponse
+	}
+}
+
+// obtainGrant asks p if necessary, and calls done with the result of checkGrant, unless scope is cancelled before.
+// If p is silent it asks the others, which show whether datagrams are blocked.
+func (p *Peer) obtainGrant(scope *sched.Scope, purpose protocol.DialPurpose, done func(error)) {
+	s := p.set
+	finish := func() { done(p.checkGrant(purpose)) }
+	if p.checkGrant(purpose) == nil || !p.needsRequest(purpose) || s.isRefused(purpose) && p.grant.silenceCount > 0 {
+		finish()
+		return
+	}
+	s.requestGrants(scope, []*Peer{p}, purpose, func() {
+		if p.grant.silenceCount == 0 || p.mayDialWithTicket(purpose) {
+			finish()
+			return
 		}
-		g.records[address] = new(probeRecord)
-	}
-	return g.records[address]
-}
-
-// admitHost spends the grants.
-func (s *Set) admitHost() {
-	g := &s.grants
-	for _, record := range g.records {
-		*record = probeRecord{cookie: record.cookie}
-	}
-	g.admittedUntil, g.waitDuration = s.env.Now()+protocol.DialGrantPeriod, 0
-	g.progress.Publish(struct{}{})
-}
-
-func (s *Set) isAdmitted() bool { return s.env.Now() < s.grants.admittedUntil }
-
-// isRefused reports whether f+1 replicas have recently refused a grant. Otherwise datagrams may reach only liars.
-func (s *Set) isRefused(ignoresOutage bool) bool {
-	return !s.isAdmitted() && s.hasCorrectMatch(func(record *probeRecord) bool {
-		return record.isRefusing(s.env.Now()) && (!ignoresOutage || record.decision != protocol.DialUnavailable)
+		s.requestGrants(scope, s.listUnasked(purpose), purpose, finish)
 	})
 }
 
-// hasCorrectMatch reports whether the records of more replicas than may be faulty match.
-func (s *Set) hasCorrectMatch(matches func(*probeRecord) bool) bool {
-	addresses := s.listProbeAddresses()
-	maxFaulty := quorum.MaxFaulty(len(addresses))
-	return len(slices.DeleteFunc(addresses, func(address string) bool { return !matches(s.grants.getRecord(address)) })) > maxFaulty
+// listUnasked returns the replicas that may get a request for purpose now.
+func (s *Set) listUnasked(purpose protocol.DialPurpose) []*Peer {
+	return slices.DeleteFunc(s.listGrantors(), func(p *Peer) bool { return !p.needsRequest(purpose) })
 }
 
-// awaitAdmission calls done once the host is admitted, and onRoundFailed after each round before that, until scope is cancelled.
-func (s *Set) awaitAdmission(scope *sched.Scope, onRoundFailed, done func()) {
-	g, now := &s.grants, s.env.Now()
-	if s.isAdmitted() {
-		done()
+// requestGrants calls done once each of replicas has answered or timed out, unless scope is cancelled before.
+func (s *Set) requestGrants(scope *sched.Scope, replicas []*Peer, purpose protocol.DialPurpose, done func()) {
+	env.ForEach(replicas, func(replica **Peer, done func()) {
+		p := *replica
+		start := func(done func(error)) {
+			p.sendDialRequest(purpose, func() { done(nil) })
+		}
+		p.getGrantState().requests[purpose].Join(scope, start, func(error) { done() }, func() {})
+	}, done)
+}
+
+// recordResponse takes the final response to a request for purpose.
+func (p *Peer) recordResponse(purpose protocol.DialPurpose, response *protocol.DialResponse) {
+	g, e := p.grant, p.set.env
+	g.silenceCount, g.askAt = 0, 0
+	// Relays can withhold the epoch with the replica's new key, which the host then learns from the connection.
+	if response.Decision == protocol.DialGranted || response.Decision == protocol.DialUnverified && purpose == protocol.DialForExpiry {
+		g.grantedUntil, g.isSpent = e.Now()+protocol.DialGrantPeriod, false
+		e.Lifetime.After(0, p.set.searchGrant) // Stalled calls may use the grant of a sync, or a late one.
 		return
 	}
-	g.waiterCount++
-	env.AwaitEvent(scope, &g.progress, func(struct{}) {
-		if g.waiterCount--; !s.isAdmitted() {
-			onRoundFailed()
+	delay := min(max(response.RetryAfter, protocol.MinDialRetryDelay), protocol.MaxDialRetryDelay)
+	g.refusals[purpose] = dialRefusal{errDialDeclined, e.Now() + backoff.AddJitter(e.Random, delay)}
+	if response.Decision == protocol.DialUnavailable {
+		g.refusals[purpose].err = errReplicaUnavailable
+	}
+}
+
+func (p *Peer) recordSilence() {
+	g, e := p.grant, p.set.env
+	g.silenceCount++
+	g.silentAt = e.Now()
+	g.askAt = e.Now() + backoff.Compute(e.Random, minSilenceDelay, maxSilenceDelay, g.silenceCount)
+}
+
+// connectAsFallback is Connect for a host that has relays. A dial spends the grant, or else has the replica decide about its ticket.
+func (p *Peer) connectAsFallback(purpose protocol.DialPurpose) *Connection {
+	g, e := p.getGrantState(), p.set.env
+	if p.getConnectionState() != calling.Disconnected {
+		if g.silenceCount > 0 && !p.hasGrant(purpose) { // Without datagrams, only an eviction ends a grant.
+			g.grantedUntil = e.Now() + protocol.DialGrantPeriod
 		}
-		s.awaitAdmission(scope, onRoundFailed, done)
-	}, func() { g.waiterCount-- })
-	if g.isRunning {
-		return
+		return p.connection
 	}
-	if g.nextProbeAt == 0 || now > g.nextProbeAt+maxProbeDelay {
-		g.failureCount, g.lastIndex = 0, int(s.env.Random.Uint32()>>1)
+	ticket := p.buildDialRequest(purpose)
+	if ticket.IsGranted = p.hasGrant(purpose); !ticket.IsGranted {
+		g.ticketCount++
+		g.ticketAt = e.Now() + backoff.Compute(e.Random, minTicketDelay, maxTicketDelay, g.ticketCount)
+		g.grantedUntil = e.Now() + protocol.DialGrantPeriod
 	}
-	if now > g.nextProbeAt+minForcedDelay {
-		g.waitDuration = 0
-	}
-	g.isRunning = true
-	s.env.Lifetime.After(max(g.nextProbeAt-now, 0), s.runProbeRound)
+	g.isSpent = true
+	p.connection = openConnection(p, ticket)
+	return p.connection
 }
 
-func (s *Set) runProbeRound() {
-	g := &s.grants
-	if g.isRunning = g.waiterCount > 0; !g.isRunning {
-		return
+// recordRefusedTicket follows a handshake that the replica has refused. A heartbeat cannot wait for a backoff that an outage has built up.
+func (p *Peer) recordRefusedTicket(ticket *protocol.DialRequest) {
+	e, retryAt := p.set.env, p.grant.ticketAt
+	if ticket.IsGranted || ticket.Purpose == protocol.DialForExpiry {
+		retryAt = e.Now() + backoff.AddJitter(e.Random, minTicketDelay)
 	}
-	startedAt := s.env.Now()
-	if g.waitDuration >= minForcedDelay+s.spreadDelay(forcedDelayPerRelay) {
-		s.admitHost()
-	}
-	finishRound := func() {
-		if g.failureCount++; s.isAdmitted() {
-			g.failureCount = 0
-		}
-		delay := backoff.Compute(s.env.Random, minProbeDelay, maxProbeDelay, max(g.failureCount, 1))
-		g.nextProbeAt = s.env.Now() + delay
-		g.waitDuration += g.nextProbeAt - startedAt
-		s.env.Lifetime.After(delay, s.runProbeRound)
-		g.progress.Publish(struct{}{})
-	}
-	addresses := s.listProbeAddresses()
-	s.probeInTurn(addresses, len(addresses), finishRound)
+	p.grant.refusals[ticket.Purpose] = dialRefusal{errDialDeclined, retryAt}
 }
 
-// probeInTurn asks up to maxCount of addresses, one at a time, until one answers. So a backlog costs about one datagram for each
-// round, and a liar can fail only its own turn. After a grant it asks all others, which then probably grant too.
-func (s *Set) probeInTurn(addresses []string, maxCount int, done func()) {
-	g := &s.grants
-	if maxCount == 0 || s.isAdmitted() {
-		done()
-		return
+// RequestAdmission reports whether f+1 replicas refuse a host with relays its calls to all members, or scope is cancelled.
+func (s *Set) RequestAdmission(scope *sched.Scope, done func(isRefused bool)) {
+	purpose := s.getCallPurpose()
+	var replicas []*Peer
+	if !s.isRefused(purpose) {
+		replicas = s.listUnasked(purpose)
 	}
-	g.lastIndex = (g.lastIndex + 1) % len(addresses)
-	record := g.getRecord(addresses[g.lastIndex])
-	hadGrant := record.isGranted()
-	s.requestGrants(s.env.Lifetime, addresses[g.lastIndex:][:1], grantPollTimeout, func() {
-		switch {
-		case record.isRefusing(s.env.Now()):
-			done()
-		case record.isGranted() && !hadGrant:
-			s.requestGrants(s.env.Lifetime, addresses, grantPollTimeout, done)
-		default:
-			s.probeInTurn(addresses, maxCount-1, done)
-		}
-	})
-}
-
-// RequestAdmission reports whether f+1 replicas refuse the host a direct call. It does not call done after the host's end.
-func (s *Set) RequestAdmission(done func(isRefused bool)) {
-	s.requestGrants(s.env.Lifetime, s.listProbeAddresses(), grantPollTimeout, func() { done(s.isRefused(false)) })
-}
-
-// listProbeAddresses returns one address for each member, or the configured ones without an epoch chain.
-func (s *Set) listProbeAddresses() (addresses []string) {
-	chain := s.config.Trust.GetChain()
-	if chain == nil {
-		return slices.Clone(s.config.Replicas)
-	}
-	for _, member := range chain.Latest().Members {
-		addresses = append(addresses, member.Address)
-	}
-	return addresses
-}
-
-// requestGrants probes those of addresses whose grant is missing. It calls done at the admission, after all answers or after timeout,
-// unless parent is cancelled.
-func (s *Set) requestGrants(parent *sched.Scope, addresses []string, timeout time.Duration, done func()) {
-	g := &s.grants
-	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return s.isAdmitted() || g.getRecord(address).isGranted() })
-	if len(addresses) == 0 {
-		timeout = 0
-	}
-	scope, answerCount := parent.WithTimeout(timeout), 0
-	scope.OnCancel(func() {
-		if parent.Err() == nil {
-			done()
-		}
-	})
-	for _, address := range addresses {
-		probeScope := s.env.Lifetime.WithTimeout(answerTimeout)
-		s.sendDialProbe(probeScope, address, protocol.DialForCalls, func(decision protocol.DialDecision) {
-			probeScope.Close()
-			s.recordDecision(g.getRecord(address), decision)
-			if answerCount++; s.isAdmitted() || answerCount == len(addresses) {
-				scope.Close()
-			}
-		})
-	}
-}
-
-// recordDecision keeps a grant despite the refusal of a concurrent probe.
-func (s *Set) recordDecision(record *probeRecord, decision protocol.DialDecision) {
-	if s.isAdmitted() || record.isGranted() {
-		return
-	}
-	if record.decision, record.refusedUntil = decision, 0; !record.isGranted() {
-		record.refusedUntil = s.env.Now() + refusalLifetime
-	} else if s.hasCorrectMatch((*probeRecord).isGranted) {
-		s.admitHost()
-	}
-}
-
-// sendDialProbe calls done with the replica's decision, unless scope is cancelled before. It repeats the probe once for a new cookie.
-func (s *Set) sendDialProbe(scope *sched.Scope, address string, purpose protocol.DialPurpose, done func(protocol.DialDecision)) {
-	record := s.grants.getRecord(address)
-	send := func(done func(protocol.DialDecision)) {
-		probe := protocol.DialProbe{Purpose: purpose, Nonce: s.env.Random.Uint64(), Cookie: record.cookie}
-		s.config.Network.SendDatagram(scope, address, wire.Marshal(&probe), func(payload []byte) {
-			var answer protocol.DialAnswer
-			if wire.Unmarshal(payload, &answer) == nil && answer.Nonce == probe.Nonce {
-				record.cookie = answer.Cookie
-				done(answer.Decision)
-			}
-		})
-	}
-	send(func(decision protocol.DialDecision) {
-		if decision == protocol.DialNeedsCookie {
-			send(done)
-		} else {
-			done(decision)
-		}
-	})
+	wait := scope.NewChild()
+	wait.OnCancel(func() { done(scope.Err() != nil || s.isRefused(purpose)) })
+	s.requestGrants(wait, replicas, purpose, wait.Close)
 }

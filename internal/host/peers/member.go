@@ -21,6 +21,31 @@ func CallMember[R protocol.Message](s *Set, scope *sched.Scope, member *schema.M
 	s.ConnectToMember(scope, member, env.Then(done, func(c *Connection) { trust.CallPeer(scope, c, message, done) }))
 }
 
+// CallMemberAsFallback is CallMember for a heartbeat that other paths have not delivered. A host with relays dials a member that
+// grants that or is silent: the member answers a dial request at once, however late its loop answers heartbeats.
+func CallMemberAsFallback[R protocol.Message](s *Set, scope *sched.Scope, member *schema.Member, message protocol.Message, done func(R, error)) {
+	const purpose = protocol.DialForExpiry
+	p := s.findMember(member)
+	if !s.HasRelays() {
+		CallMember(s, scope, member, message, done)
+		return
+	}
+	var unasked []*Peer
+	if p.needsRequest(purpose) {
+		unasked = []*Peer{p}
+	}
+	wait := scope.NewChild()
+	wait.OnCancel(func() {
+		if scope.Err() != nil || p.isRefusing(purpose) && !p.hasGrant(purpose) {
+			done(*new(R), errDialDeclined)
+			return
+		}
+		p.connectAsFallback(purpose)
+		CallMember(s, scope, member, message, done)
+	})
+	wait.After(0, func() { s.requestGrants(wait, unasked, purpose, wait.Close) })
+}
+
 // findMember returns a peer at which member has authenticated on an open connection, or else the
 // most preferred one that is known to be member.
 func (s *Set) findMember(member *schema.Member) *Peer {

@@ -23,8 +23,8 @@ type Peer struct {
 	loggedMember *schema.Member
 	// connection is the latest, which may have failed, or nil.
 	connection *Connection
-	// declinedUntil ends the effect of a declined dial probe.
-	declinedUntil time.Duration
+	// grant is nil until a host with relays turns to this replica.
+	grant *grantState
 }
 
 // NewRelay returns a Peer for a relay that the Set does not choose by itself.
@@ -67,7 +67,7 @@ func (p *Peer) isLinkIdle() bool {
 // Connect returns a connection without waiting for it. It spends no budget, so a caller that retries must.
 func (p *Peer) Connect() *Connection {
 	if p.connection == nil || !p.connection.isUsable() {
-		p.connection = openConnection(p)
+		p.connection = openConnection(p, nil)
 	}
 	return p.connection
 }
@@ -78,10 +78,15 @@ func (p *Peer) connectWithinBudget() (*Connection, error) {
 	if p.getConnectionState() != calling.Disconnected || p.set.getCaller().SpendDial() {
 		return p.Connect(), nil
 	}
-	if p.connection != nil && p.connection.scope.Err() != nil && !errors.Is(p.connection.scope.Err(), errConnectionIdle) {
+	if p.hasFailedConnection() {
 		return nil, p.connection.scope.Err()
 	}
 	return nil, errDialBudget
+}
+
+// hasFailedConnection reports whether the latest connection has ended other than by being idle.
+func (p *Peer) hasFailedConnection() bool {
+	return p.connection != nil && p.connection.scope.Err() != nil && !errors.Is(p.connection.scope.Err(), errConnectionIdle)
 }
 
 // isConnectedTo reports whether member has authenticated on an open connection.

@@ -70,8 +70,6 @@ type relaySet struct {
 	peers  []*Peer
 	// ranked holds the relays to call, most preferred first, and saved those of the relay file.
 	ranked, saved []Relay
-	// knownCount is the number of relays from which ranked was chosen.
-	knownCount int
 	// listed holds the log's relays for each watched datacenter whose list has arrived.
 	listed map[string][]Relay
 	// watched holds those datacenters and the others that are watched.
@@ -82,7 +80,6 @@ type relaySet struct {
 	// resolver is nil before AttachRelays, and writer without a Storage.
 	resolver *names.Resolver
 	writer   *statefile.Writer
-	relayHealth
 }
 
 // usesListedRelays reports whether the relays are those of the log, of which the relay file holds some.
@@ -203,7 +200,7 @@ func (s *Set) rankRelays(relays []Relay) (ranked []Relay) {
 func (s *Set) useRelays(relays []Relay) {
 	r, previous := &s.relays, s.relays.peers
 	ranked := s.rankRelays(relays)
-	if r.knownCount = len(relays); slices.Equal(ranked, r.ranked) {
+	if slices.Equal(ranked, r.ranked) {
 		return
 	}
 	r.ranked, r.peers = ranked, nil
@@ -259,6 +256,7 @@ func (s *Set) isPreferredRelay(p *Peer) bool {
 // AttachRelays makes resolver sync through the relays, and follow the log's lists of them. It must precede the first sync.
 func (s *Set) AttachRelays(resolver *names.Resolver) error {
 	s.getRelays().resolver = resolver
+	resolver.ShareRelayHealth(&s.fallback.health)
 	s.updateSyncTier()
 	if !s.usesListedRelays() || schema.ValidateLabel("datacenter", s.config.Datacenter) != nil {
 		return nil

@@ -44,6 +44,8 @@ type Socket interface {
 
 // A Handler receives the events of a Socket. It ignores those that follow Socket.Close.
 type Handler interface {
+	// GetTicket returns the argument of transport.Dialer.DialAsFallback, or nil for another dial. Network.Dial may call it.
+	GetTicket() *protocol.DialRequest
 	// HandleOpen reports the end of the handshake, in which the peer has proved to hold peerKey.
 	HandleOpen(peerKey schema.PublicKey)
 	HandleFrame(*protocol.Frame)
@@ -81,7 +83,7 @@ type Set struct {
 	editRank func(*calling.Replica[*Peer], *schema.Member)
 	relays   relaySet
 	probe    quorumProbe
-	grants   grantCollector
+	fallback fallbackState
 	counters struct{ dials, submits, hedges, probes, relayDials atomic.Int64 }
 }
 

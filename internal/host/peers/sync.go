@@ -1,10 +1,7 @@
 package peers
 
 import (
-	"cmp"
-	"time"
-
-	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/host/env"
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
@@ -39,46 +36,21 @@ func (syncTransport) ExtendChain(server *Peer, done func(error)) {
 }
 
 func (syncTransport) Sync(server *Peer, payload []byte, done func([]byte, error)) {
-	sendSync := func() {
-		scope := server.set.env.Lifetime.WithTimeout(silenceTimeout)
+	lifetime := server.set.env.Lifetime
+	sendSync := func(connection *Connection) {
+		scope := lifetime.WithTimeout(silenceTimeout)
 		done := env.CloseBefore(scope, done)
-		trust.CallPeer(scope, server.Connect(), &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
+		trust.CallPeer(scope, connection, &protocol.Sync{Payload: payload}, env.Then(done, func(reply *protocol.SyncReply) { done(reply.Payload, nil) }))
 	}
 	if server.isRelay || !server.set.HasRelays() || server.getConnectionState() != calling.Disconnected {
-		sendSync()
-	} else {
-		server.askForDial(env.ThenRun(done, sendSync))
-	}
-}
-
-const (
-	// A replica that has not answered a dial probe within dialProbeTimeout is dialled, since datagrams may be blocked.
-	dialProbeTimeout = 200 * time.Millisecond
-	// One that has declined is asked again after once to twice declineDuration.
-	declineDuration = 8 * time.Second
-)
-
-var (
-	errDialDeclined    = protocol.RefuseFor(declineDuration, schema.Overloaded, "replica takes no further host that has relays")
-	errReplicaStarting = protocol.RefuseFor(time.Second, schema.Unavailable, "replica is starting")
-)
-
-// askForDial calls done, after it has returned, with nil unless the replica declines a connection for syncs. A liar can decline only its own.
-func (p *Peer) askForDial(done func(error)) {
-	e := p.set.env
-	if e.Now() < p.declinedUntil {
-		e.After(0, func() { done(errDialDeclined) })
+		sendSync(server.Connect())
 		return
 	}
-	scope := e.Lifetime.WithTimeout(dialProbeTimeout)
-	var err error
-	scope.OnCancel(func() { done(cmp.Or(e.Lifetime.Err(), err)) })
-	p.set.sendDialProbe(scope, p.address, protocol.DialForSyncs, func(decision protocol.DialDecision) {
-		if decision == protocol.DialUnavailable {
-			err = errReplicaStarting
-		} else if decision != protocol.DialGranted {
-			err, p.declinedUntil = errDialDeclined, e.Now()+backoff.Draw(e.Random, declineDuration, 2*declineDuration)
-		}
-		scope.Close()
+	purpose := protocol.DialForSyncs
+	if names.GetSyncPriority(payload) == fairshare.PriorityRefresh {
+		purpose = protocol.DialForRefreshes
+	}
+	lifetime.After(0, func() { // The callback must not run before this method returns.
+		server.obtainGrant(lifetime, purpose, env.ThenRun(done, func() { sendSync(server.connectAsFallback(purpose)) }))
 	})
 }

@@ -72,7 +72,7 @@ func (r *Reader) GetHead(scope *sched.Scope, done func(*schema.Head, error)) {
 }
 
 // GetLargerHead returns a head of more than size entries. One peer could supply a head that is larger and still old.
-// So unless size is 0 it polls all members, if the host has no relays or their last head has not sufficed.
+// So unless size is 0 it polls all members, if the host has no relays or if their last head has not sufficed and the members admit the host.
 func (r *Reader) GetLargerHead(scope *sched.Scope, size int64, done func(*schema.Head, error)) {
 	checkSize := func() error {
 		if head := r.trust.GetHead(); head == nil {
@@ -85,16 +85,27 @@ func (r *Reader) GetLargerHead(scope *sched.Scope, size int64, done func(*schema
 	fetchIfSmall := func(bool) {
 		r.fetchChainUnless(scope, checkSize() == nil, checkSize, env.ThenRun(done, func() { done(r.trust.GetHead(), nil) }))
 	}
-	switch isRepeated := r.relayedSize > 0 && size >= r.relayedSize && r.env.Now() < r.relayedAt+relayedHeadInterval; {
-	case size == 0:
-		fetchIfSmall(false)
-	case isRepeated || !r.peers.HasRelays():
-		r.pollMembers(scope, fetchIfSmall)
-	default:
+	fetchViaRelays := func() {
 		r.fetchChain(scope, peers.Options{Route: peers.ViaRelays}, checkSize, env.ThenRun(done, func() {
 			r.relayedSize, r.relayedAt = r.trust.GetHead().Size, r.env.Now()
 			done(r.trust.GetHead(), nil)
 		}))
+	}
+	switch isRepeated := r.relayedSize > 0 && size >= r.relayedSize && r.env.Now() < r.relayedAt+relayedHeadInterval; {
+	case size == 0:
+		fetchIfSmall(false)
+	case !r.peers.HasRelays():
+		r.pollMembers(scope, fetchIfSmall)
+	case isRepeated:
+		r.peers.RequestAdmission(scope, func(isRefused bool) {
+			if isRefused {
+				fetchViaRelays()
+			} else {
+				r.pollMembers(scope, fetchIfSmall)
+			}
+		})
+	default:
+		fetchViaRelays()
 	}
 }
 

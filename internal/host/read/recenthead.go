@@ -124,7 +124,7 @@ func (r *Reader) fetchHeadViaRelays(caller *sched.Scope, awaitsWallClock bool, d
 			r.recordFetch(true)
 			done(nil)
 		default:
-			r.peers.RequestAdmission(func(isRefused bool) {
+			r.peers.RequestAdmission(r.env.Lifetime, func(isRefused bool) {
 				if isRefused {
 					r.fetchHeadViaRelays(caller, true, done)
 				} else {

@@ -396,8 +396,9 @@ func (m *model) Watch(scope *sched.Scope, query names.Query, callback func(names
 
 func (*model) HasRelays() bool { return false }
 
-func (m *model) SendHeartbeat(*sched.Scope, *schema.Member, *protocol.Heartbeat, func(*protocol.HeartbeatReply)) {
-	m.t.Error("a host without relays has chosen a fallback member")
+// SendHeartbeat gets the last rounds before a mark, which reach no member that the forwarder has not.
+func (*model) SendHeartbeat(scope *sched.Scope, _ *schema.Member, _ *protocol.Heartbeat, done func(*protocol.HeartbeatReply)) {
+	scope.OnCancel(func() { done(nil) })
 }
 
 func (*model) SendDatagram(*sched.Scope, string, []byte, func([]byte)) {}

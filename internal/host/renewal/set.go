@@ -29,6 +29,8 @@ type Config struct {
 	Trust       *trust.Store
 	Submitter   *submit.Submitter
 	Revocations *revocation.Tracker
+	// Expedite, unless nil, is peers.Set.Expedite.
+	Expedite func(*sched.Scope)
 }
 
 // A Set runs the updates of a host's identities. It scans for those that the time, a CRL or a later head has made due.

@@ -19,6 +19,8 @@ const (
 	minUpdateTimeout, maxUpdateTimeout = 30 * time.Second, 10 * time.Minute
 	// onIssueTimeout lets an OnIssue that is storing a credential finish before Close returns, and before the credential is used.
 	onIssueTimeout = 2 * time.Second
+	// A certificate is about to expire once one in expiryDivisor of its lifetime is left.
+	expiryDivisor = 4
 )
 
 // queueUpdate has no effect while an update is queued or running. One that is running is followed by another, or by a backoff.
@@ -59,7 +61,16 @@ func (i *Identity) startUpdate() {
 	}
 	startedAt := i.set.env.Now()
 	i.setState(requesting, i.newUpdateScope())
+	i.expediteNearExpiry(i.scope)
 	i.renewCertificate(func(err error) { i.finishUpdate(startedAt, err) })
+}
+
+// expediteNearExpiry gives the update with scope the replicas' grants for expiring certificates, in the last part of a valid one's lifetime.
+func (i *Identity) expediteNearExpiry(scope *sched.Scope) {
+	current := i.current.Load()
+	if remaining := current.expiresAt - i.set.env.Now(); remaining > 0 && i.set.config.Expedite != nil {
+		scope.After(remaining-current.lifetime/expiryDivisor, func() { i.set.config.Expedite(scope) })
+	}
 }
 
 // newUpdateScope has the certificate's expiry as a final deadline if that precedes the timeout, so that no relay can hold the renewal beyond it.

@@ -37,7 +37,7 @@ const (
 )
 
 // The first byte after the key in the input of a MAC.
-const rowDomain, ackDomain = 'r', 'a'
+const rowDomain, ackDomain, dialDomain = 'r', 'a', 'd'
 
 // A Clock is a reading of a member's monotonic clock, in milliseconds modulo 2^48. Each start of a member draws a
 // random origin, which makes all earlier rows stale.
@@ -111,4 +111,10 @@ func (k *Key) verifyAck(row *protocol.HeartbeatRow, ack *protocol.HeartbeatAck) 
 	clock := loadClock(ack[:])
 	expected := k.CreateAck(row, clock)
 	return clock, subtle.ConstantTimeCompare(ack[:], expected[:]) == 1
+}
+
+// ComputeDialTag returns the MAC by which a protocol.DialRequest for purpose proves the host's key.
+func (k *Key) ComputeDialTag(purpose protocol.DialPurpose) protocol.DialTag {
+	digest := sha256.Sum256(append(k[:len(k):len(k)], dialDomain, byte(purpose)))
+	return protocol.DialTag(digest[:])
 }

@@ -17,6 +17,8 @@ import (
 //  2. Datagrams to the members whose acknowledgements the forwarder has not returned.
 //  3. After fallbackDelay without a delivery on those paths, a member that neither has reached forwards the round too.
 //
+// A round that may be the last before the members' Timeout sends its datagrams at once, and takes the third path through f+1 members.
+//
 // So an outage of some members, or a mark, makes no host dial a member that is running. No path is ever suspended: the
 // members restart their timeout at the end of an outage, and the host cannot observe that time.
 
@@ -36,6 +38,8 @@ const (
 	maxLoopDelay, maxExtension = 150 * time.Millisecond, time.Second
 	// The round grows by delaysPerRound times that delay, for three timers and both waits, up to maxRoundDuration.
 	delaysPerRound, maxRoundDuration = 5, Timeout / 2
+	// The rounds from lastRoundsDelay after a delivery until Timeout may each be the last. Their third path starts after lastRoundWait.
+	lastRoundsDelay, lastRoundWait = Timeout - 3*MaxAckDelay, 300 * time.Millisecond
 	// rankLifetime bounds how long heartbeats keep a connection to a replica that is not the preferred one.
 	rankLifetime = 10 * time.Minute
 )
@@ -77,6 +81,8 @@ type Sender struct {
 	// of the last round. Failed ones come last, so that a relay cannot steer every round to a liar.
 	fallbackAt        time.Duration
 	unreached, failed []schema.MemberID
+	// deliveredAt is the start of the last round that was delivered, or 0.
+	deliveredAt time.Duration
 	// awaited holds the members for which one datagram's answer is accepted after the end of its round.
 	awaited []schema.MemberID
 }
@@ -98,9 +104,11 @@ type delivery struct {
 	reached memberSet
 	// unawareCount counts the members that have answered a datagram without a valid acknowledgement.
 	unawareCount int
-	// fallbackMember is 0 without the third path.
-	fallbackMember schema.MemberID
-	demote         func()
+	// fallbackMembers are those of the third path.
+	fallbackMembers []schema.MemberID
+	demote          func()
+	// mayBeLast is set if the members may suspect the process before the next round.
+	mayBeLast bool
 	// pendingCount counts the paths that may still return acknowledgements.
 	pendingCount     int
 	hasSentDatagrams bool
@@ -120,12 +128,9 @@ func (s *Sender) startRound() {
 	d := &delivery{Sender: s, Round: s.Signer.CreateRound(now, s.Cluster.GetHostKey(), membership, s.GetProcess()), scope: s.scope.NewChild(), pendingCount: 2}
 	d.scope.OnCancel(d.finishRound)
 	d.scope.After(ForwarderTimeout, d.handleForwarderTimeout)
-	if member := s.chooseFallback(now, d.membership); member != nil {
-		d.fallbackMember, d.pendingCount = member.ID, d.pendingCount+1
-		s.Cluster.SendHeartbeat(d.scope, member, d.Call, func(reply *protocol.HeartbeatReply) {
-			d.fallback = d.checkReply(reply)
-			d.endPath()
-		})
+	d.mayBeLast = s.deliveredAt > 0 && now >= s.deliveredAt+lastRoundsDelay && now < s.deliveredAt+Timeout
+	if now >= s.fallbackAt && s.Cluster.HasRelays() {
+		d.callFallbackMembers(s.unreached, 1)
 	}
 	d.demote = s.Cluster.ForwardHeartbeat(d.scope, d.Call, s.rank, func(reply *protocol.HeartbeatReply) {
 		d.forwarded = d.checkReply(reply)
@@ -133,6 +138,14 @@ func (s *Sender) startRound() {
 		d.endPath()
 		d.sendDatagrams()
 	})
+	if d.mayBeLast {
+		d.pendingCount++
+		d.sendDatagrams()
+		d.scope.After(lastRoundWait, func() {
+			d.callFallbackMembers(d.listUnreached(), membership.MaxFaulty()+1)
+			d.endPath()
+		})
+	}
 }
 
 func (d *delivery) handleForwarderTimeout() {
@@ -148,17 +161,37 @@ func (d *delivery) handleForwarderTimeout() {
 	}
 }
 
-// chooseFallback returns the member of the third path, or nil.
-func (s *Sender) chooseFallback(now time.Duration, membership *schema.Membership) *schema.Member {
-	candidates := s.unreached
-	if now < s.fallbackAt || !s.Cluster.HasRelays() || len(candidates) == 0 {
-		return nil
+// callFallbackMembers takes the third path through those of candidates that have failed least recently, until it has maxCount members.
+func (d *delivery) callFallbackMembers(candidates []schema.MemberID, maxCount int) {
+	if len(candidates) == 0 {
+		return
 	}
-	first := int(s.FallbackOffset % uint32(len(candidates)))
+	first := int(d.FallbackOffset % uint32(len(candidates)))
+	candidates = slices.Concat(candidates[first:], candidates[:first])
 	// failed is in the order of the last failures, and lacks the members that have not failed.
-	return membership.ByID(slices.MinFunc(slices.Concat(candidates[first:], candidates[:first]), func(a, b schema.MemberID) int {
-		return slices.Index(s.failed, a) - slices.Index(s.failed, b)
-	}))
+	slices.SortStableFunc(candidates, func(a, b schema.MemberID) int { return slices.Index(d.failed, a) - slices.Index(d.failed, b) })
+	for _, id := range candidates {
+		member := d.membership.ByID(id)
+		if member == nil || len(d.fallbackMembers) >= maxCount || slices.Contains(d.fallbackMembers, id) {
+			continue
+		}
+		d.fallbackMembers = append(d.fallbackMembers, id)
+		d.pendingCount++
+		d.Cluster.SendHeartbeat(d.scope, member, d.Call, func(reply *protocol.HeartbeatReply) {
+			d.fallback = d.fallback.merge(d.checkReply(reply))
+			d.endPath()
+		})
+	}
+}
+
+// listUnreached returns the members that may still deliver the round.
+func (d *delivery) listUnreached() (unreached []schema.MemberID) {
+	for position, member := range d.membership.Members {
+		if !d.reached.contains(position) && d.mayOtherPathDeliver() {
+			unreached = append(unreached, member.ID)
+		}
+	}
+	return unreached
 }
 
 func (d *delivery) checkReply(reply *protocol.HeartbeatReply) Tally {
@@ -263,7 +296,7 @@ func (d *delivery) finishRound() {
 	d.updateForwarder(result)
 	d.updateFallback()
 	if result.IsDelivered {
-		d.failureCount = 0
+		d.failureCount, d.deliveredAt = 0, d.createdAt
 	} else if d.failureCount++; d.failureCount <= MaxPromptRetries && d.mayOtherPathDeliver() {
 		nextAt = d.createdAt + retryDelay
 		if len(d.unreached) > 0 && d.Cluster.HasRelays() { // A relay that fails at once must not use up the retries before the third path.
@@ -278,7 +311,7 @@ func (d *delivery) updateForwarder(result Result) {
 	switch {
 	case !d.GetResult(d.forwarded).IsDelivered:
 		d.rank, d.rankExpiry = (d.rank+1)%len(d.membership.Members), d.createdAt+rankLifetime
-		if result.IsDelivered && d.extension == 0 {
+		if result.IsDelivered && d.extension == 0 && !d.mayBeLast {
 			d.demote()
 		}
 	case d.failureCount > MaxPromptRetries: // The outage says nothing about the preferred replica.
@@ -291,17 +324,16 @@ func (d *delivery) updateFallback() {
 		d.fallbackAt = d.createdAt + fallbackDelay
 		return
 	}
-	for position, member := range d.membership.Members {
-		if !d.reached.contains(position) && d.mayOtherPathDeliver() {
-			d.unreached = append(d.unreached, member.ID)
-		}
-	}
+	d.unreached = d.listUnreached()
 }
 
 // recordFallbackResult must follow every round, since liars can make one look redated, and each may cost only one.
 func (d *delivery) recordFallbackResult() {
-	if d.fallbackMember != 0 && !d.isDeliveredWithoutFallback() && !d.GetResult(d.fallback).IsDelivered {
-		d.failed = slices.DeleteFunc(d.failed, func(id schema.MemberID) bool { return id == d.fallbackMember || d.membership.ByID(id) == nil })
-		d.failed = append(d.failed, d.fallbackMember)
+	if d.isDeliveredWithoutFallback() || d.GetResult(d.fallback).IsDelivered {
+		return
 	}
+	d.failed = slices.DeleteFunc(d.failed, func(id schema.MemberID) bool {
+		return slices.Contains(d.fallbackMembers, id) || d.membership.ByID(id) == nil
+	})
+	d.failed = append(d.failed, d.fallbackMembers...)
 }

@@ -37,6 +37,8 @@ type fakeCluster struct {
 	memberDelay time.Duration
 	// loopDelay is added to each timer and each message of the host.
 	loopDelay time.Duration
+	// The host runs no timer before pausedUntil.
+	pausedUntil time.Duration
 	// clockOrigin is the Clock of each member at the time 0.
 	clockOrigin Clock
 
@@ -62,7 +64,13 @@ func startSender(fallbackOffset uint32) *fakeCluster {
 }
 
 func (c *fakeCluster) After(delay time.Duration, callback func()) {
-	c.Virtual.After(delay+c.loopDelay, callback)
+	c.Virtual.After(delay+c.loopDelay, func() {
+		if c.Now() < c.pausedUntil {
+			c.Virtual.After(c.pausedUntil-c.Now(), callback)
+		} else {
+			callback()
+		}
+	})
 }
 
 func (c *fakeCluster) GetHostKey() ed25519.PrivateKey    { return c.hostKey }
@@ -242,7 +250,8 @@ func TestSilentClusterGetsOneCallInEachRound(t *testing.T) {
 	c.selectRelayed = func() []schema.MemberID { return nil }
 	c.RunFor(time.Minute)
 	c.stopped, c.roundCount = allMembers, 0
-	if c.RunFor(5 * time.Minute); len(c.dialed) > c.roundCount || c.roundCount > 75+MaxPromptRetries {
+	const lastRoundCalls = 3 * 2 // Each of the three rounds before Timeout calls f more members.
+	if c.RunFor(5 * time.Minute); len(c.dialed) > c.roundCount+lastRoundCalls || c.roundCount > 75+MaxPromptRetries {
 		t.Errorf("%d rounds have %d calls, expected at most %d rounds with one each", c.roundCount, len(c.dialed), 75+MaxPromptRetries)
 	}
 }
@@ -339,4 +348,17 @@ func FuzzAnswerIsShorterThanItsDatagram(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Only one round may be left after the pause, and the two members that the host calls first may both be faulty.
+func TestPausedHostWithoutDatagramsIsHeardInItsLastRound(t *testing.T) {
+	for index := range uint32(7 * 8) {
+		c := startSender(index)
+		c.RunFor(time.Duration(index/7) * Interval / 8)
+		c.relayDelay = batchDelay + testLatency
+		c.liars = []schema.MemberID{allMembers[index%7], allMembers[(index+1)%7]}
+		c.selectRelayed, c.withoutDatagrams = func() []schema.MemberID { return nil }, allMembers
+		c.pausedUntil = c.Now() + 15*time.Second
+		c.requireHeard(t, Timeout)
+	}
 }

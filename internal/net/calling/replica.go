@@ -214,7 +214,8 @@ func (c *Caller[K]) ReportFailure(key K, err error) {
 	}
 }
 
-// Demote abandons a replica that has failed one type of call. It may serve the others, so the penalty doubles despite their results.
+// Demote ranks last a replica that has failed one type of call. It may serve the others, so those keep their place in its queue,
+// and the penalty doubles despite their results.
 func (c *Caller[K]) Demote(key K) {
 	r, now := c.findReplica(key), c.getNow()
 	if r == nil {
@@ -224,7 +225,8 @@ func (c *Caller[K]) Demote(key K) {
 		r.demotionCount = 0
 	}
 	r.penaltyCount, r.demotionCount, r.demotedAt = max(r.penaltyCount, r.demotionCount), r.demotionCount+1, now
-	c.ReportFailure(key, ErrInvalidReply)
+	c.penalizeReplica(r, ErrInvalidReply, faultPenalty)
+	c.scheduleDispatch(now)
 }
 
 // recordFailure takes any error but a permanent refusal, which says nothing against the replica.

@@ -133,6 +133,9 @@ func (h *inboundHandshake) admitClient(hello *tls.ClientHelloInfo, source string
 		h.client, h.release = client, h.relay.handshakes.Add(h.socket.RemoteAddr(), maxRelayHandshakes, h.cancel)
 		return s.admission.clientCPU.acquireWorker(ctx, fairshare.PriorityQuery, h.relay.key.String(), h.socket)
 	}
+	if err := client.checkFallbackTicket(hello.SupportedProtos); err != nil {
+		return err
+	}
 	release := s.admission.clients.TryAdd(h.socket.RemoteAddr(), s.admission.maxClients, client.evict)
 	if release == nil {
 		return fmt.Errorf("replica has its maximum of %d client connections", s.admission.maxClients)

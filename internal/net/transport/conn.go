@@ -32,6 +32,7 @@ type Conn struct {
 	source             string
 	releaseSlot        func()
 	acceptsCompression bool
+	isFallback         bool
 	// stateVersion is the latest that the client implements.
 	stateVersion uint16
 

@@ -50,6 +50,8 @@ type Config struct {
 	AcceptClient func(conn *Conn) Handlers
 	// IsRelay reports whether key is that of a granted relay, whose connections MaxClients does not cover.
 	IsRelay func(key schema.PublicKey) bool
+	// AdmitFallback reports whether the handshake of a host with relays may go on. Source is the result of fairshare.GetSource.
+	AdmitFallback func(ticket *protocol.DialRequest, source string) bool
 	// MaxClients bounds the client connections. It is lowered to fit the process's file limit.
 	MaxClients int
 	// Now is the wall clock against which transport certificates are checked. It defaults to time.Now.

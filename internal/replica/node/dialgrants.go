@@ -1,114 +1,193 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
 )
 
-// A host whose relays stall asks for a grant before it dials. The relays of a fleet are slow together, and the connections of all
-// their hosts would stop consensus, which keeps the relays slow. Lying relays can cause any load, so a load only lowers the rate
-// of grants. See journal/dial-grants.md.
+// A host with relays needs a grant for each connection to a replica. The relays of a fleet are slow together, and the connections
+// of all their hosts would slow consensus, which keeps the relays slow. See journal/fallback-design.md.
 const (
-	// grantInterval is about a third of the handshakes that package transport serves beside relays.
-	grantInterval = time.Second / 300
-	// busyGrantInterval applies to calls during a backlog, or from busyEntryRate log entries a second, when the relays may limit a burst.
-	busyGrantInterval, busyEntryRate = time.Second / 32, 5000
-	// A budget accumulates for 2*grantWindow. Its second half is a reserve, from which a proven source address gets one grant in each
-	// protocol.DialGrantPeriod. So probes with forged or repeated addresses cannot deny a host its grant.
-	grantWindow = 250 * time.Millisecond
 	// cookieLifetime bounds how long the former holder of an address can use it.
 	cookieLifetime = time.Hour
+	// maxCachedHostKeys bounds the keys that verify the tags of requests.
+	maxCachedHostKeys = 1 << 18
 
 	loadSampleInterval = 250 * time.Millisecond
-	// A replica counts as busy for busyDuration after a sample.
-	busyDuration = time.Second
-	// Calls get no grant for resumptionDuration after a start, or after an outage of minOutage, while the relays catch up.
+	// A replica counts as busy for busyDuration after a sample with a backlog, or with busyEntryRate log entries a second. From that
+	// rate on, the relays may limit a burst.
+	busyDuration, busyEntryRate = time.Second, 5000
+	// The fleet uses relays for relayTimeout after a call of a granted relay, and after the replica's start.
+	relayTimeout = 10 * time.Second
+	// Such relays have resumptionDuration to catch up after a start, or after an outage of minOutage.
 	resumptionDuration, minOutage = 5 * time.Second, time.Second
 )
 
-// A grantBudget is a token bucket with a reserve.
-type grantBudget struct {
-	// interval is the cost of a grant. Without one, every probe gets refusal.
-	interval time.Duration
-	refusal  protocol.DialDecision
-	// refilledAt is when the bucket will be full.
-	refilledAt time.Duration
-	// reserveUsers holds the source addresses that have used the reserve in the period that ends at periodEnd.
-	reserveUsers map[string]bool
-	periodEnd    time.Duration
+// A replicaLoad is what the grants of a replica depend on.
+type replicaLoad struct {
+	hasQuorum, usesRelays, isResuming, isBusy bool
+	// hasRoomForResolvers is false once the name server has so many that it may be saturated.
+	hasRoomForResolvers bool
+	// entryRate is the log's growth per second.
+	entryRate float64
 }
 
-func (b *grantBudget) decideGrant(source string, isSourceProven bool, now time.Duration) protocol.DialDecision {
-	if now >= b.periodEnd {
-		b.periodEnd, b.reserveUsers = now+protocol.DialGrantPeriod, map[string]bool{}
-	}
-	switch spent := b.refilledAt - now; {
-	case b.interval == 0:
-		return b.refusal
-	case spent < grantWindow:
-	case spent >= 2*grantWindow || b.reserveUsers[source]:
-		return protocol.DialDeclined
-	case !isSourceProven:
-		return protocol.DialNeedsCookie
-	default:
-		b.reserveUsers[source] = true
-	}
-	b.refilledAt = max(b.refilledAt, now) + b.interval
-	return protocol.DialGranted
-}
-
-// dialGrants answers dial probes. It is safe for concurrent use.
+// dialGrants decides about dial requests, and holds the connections that follow. It is safe for concurrent use.
 type dialGrants struct {
 	mutex        sync.Mutex
 	cookieSecret [sha256.Size]byte
-	budgets      [protocol.DialForSyncs + 1]grantBudget
+	load         replicaLoad
+	// The two purposes of syncs share a budget.
+	calls, syncs, expiry grantBudget
+	// enrolled and unenrolled hold the open connections.
+	enrolled, unenrolled fallbackConnections
+
+	// isEnrolled is nil before the start.
+	isEnrolled func(schema.PublicKey) bool
+	// hostKeys holds the results of deriver, which belongs to signingKey.
+	signingKey ed25519.PrivateKey
+	deriver    *heartbeat.KeyDeriver
+	hostKeys   map[schema.PublicKey]*heartbeat.Key
 }
 
-func (g *dialGrants) setInterval(purpose protocol.DialPurpose, interval time.Duration, refusal protocol.DialDecision) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.budgets[purpose].interval, g.budgets[purpose].refusal = interval, refusal
-}
-
-func (g *dialGrants) decideProbe(probe protocol.DialProbe, source string, now time.Duration) (_ protocol.DialDecision, cookie uint64) {
+// decideRequest takes a request from source. A ticket comes from a source that TCP has proved.
+func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string, isTicket bool, now time.Duration) protocol.DialResponse {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(g.cookieSecret[:], uint64(now/cookieLifetime)), source...))
-	cookie = binary.BigEndian.Uint64(digest[:])
-	return g.budgets[probe.Purpose].decideGrant(source, probe.Cookie == cookie, now), cookie
+	response := protocol.DialResponse{Decision: protocol.DialDeclined, Cookie: binary.BigEndian.Uint64(digest[:])}
+	budget, policy := g.selectBudget(request.Purpose)
+	needsQuorum := request.Purpose != protocol.DialForSyncs
+	switch {
+	case g.isEnrolled == nil || needsQuorum && !g.load.hasQuorum:
+		response.Decision = protocol.DialUnavailable
+	case needsQuorum && g.load.isResuming:
+	case g.load.usesRelays && g.enrolled.countAccounts() >= policy.maxHostCount:
+	case policy == &syncGrantPolicy && !g.load.hasRoomForResolvers:
+	default:
+		budget.refill(policy.computeRate(&g.load), now)
+		response.Decision = budget.decideGrant(policy.burst, applicant{
+			source: source, isSourceProven: isTicket || request.Cookie == response.Cookie,
+			hostKey: request.HostKey, checkKey: func() keyStatus { return g.checkKey(request) },
+		})
+	}
+	if response.Decision != protocol.DialGranted {
+		response.RetryAfter = budget.scheduleRetry(now)
+	}
+	return response
 }
 
-// AnswerDialProbe returns nil unless payload is a dial probe. It may be called from any goroutine.
-func (n *Node) AnswerDialProbe(payload []byte, source string) []byte {
-	return protocol.AnswerDialProbe(payload, func(probe protocol.DialProbe) (protocol.DialDecision, uint64) {
-		return n.dialGrants.decideProbe(probe, source, n.scheduler.Now())
+func (g *dialGrants) selectBudget(purpose protocol.DialPurpose) (*grantBudget, *grantPolicy) {
+	switch purpose {
+	case protocol.DialForCalls:
+		return &g.calls, &callGrantPolicy
+	case protocol.DialForExpiry:
+		return &g.expiry, &expiryGrantPolicy
+	default:
+		return &g.syncs, &syncGrantPolicy
+	}
+}
+
+// checkKey derives the key of each enrolled host once, so a forged request costs a lookup and a hash.
+func (g *dialGrants) checkKey(request *protocol.DialRequest) keyStatus {
+	if request.HostKey == (schema.PublicKey{}) || !g.isEnrolled(request.HostKey) {
+		return keyUnknown
+	}
+	key := g.hostKeys[request.HostKey]
+	if key == nil {
+		derived, err := g.deriver.DeriveKey(request.HostKey)
+		if err != nil {
+			return keyUnknown
+		}
+		if len(g.hostKeys) >= maxCachedHostKeys {
+			clear(g.hostKeys)
+		}
+		key = &derived
+		g.hostKeys[request.HostKey] = key
+	}
+	if expected := key.ComputeDialTag(request.Purpose); subtle.ConstantTimeCompare(expected[:], request.Tag[:]) != 1 {
+		return keyUnverified
+	}
+	return keyProven
+}
+
+// update takes the load and the signing key of a sample.
+func (g *dialGrants) update(load replicaLoad, genesis schema.Hash, signingKey ed25519.PrivateKey) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.load = load; !signingKey.Equal(g.signingKey) {
+		g.signingKey = append(ed25519.PrivateKey(nil), signingKey...)
+		g.deriver = heartbeat.NewKeyDeriver(genesis, signingKey)
+		g.hostKeys = map[schema.PublicKey]*heartbeat.Key{}
+	}
+	if load.usesRelays {
+		g.enrolled.reduceExcess(maxEnrolledFallbacks)
+		g.unenrolled.reduceExcess(maxUnenrolledFallbacks)
+	}
+}
+
+// AnswerDialRequest returns nil unless payload is a dial request. It may be called from any goroutine.
+func (n *Node) AnswerDialRequest(payload []byte, source string) []byte {
+	return protocol.AnswerDialRequest(payload, func(request *protocol.DialRequest) protocol.DialResponse {
+		return n.dialGrants.decideRequest(request, source, false, n.scheduler.Now())
 	})
+}
+
+// AdmitFallback reports whether the handshake with ticket may go on. It may be called from any goroutine.
+// It believes a claim of a grant, since a faulty host could as well omit the ticket.
+func (n *Node) AdmitFallback(ticket *protocol.DialRequest, source string) bool {
+	return ticket.IsGranted || n.dialGrants.decideRequest(ticket, source, true, n.scheduler.Now()).Decision == protocol.DialGranted
+}
+
+// AddFallback counts an admitted connection whose client has proved key. It returns nil if the connection must close at once.
+// Evict must close it without blocking. AddFallback and remove may be called from any goroutine.
+func (n *Node) AddFallback(key schema.PublicKey, source string, evict func()) (remove func()) {
+	g := &n.dialGrants
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	connections, account, maxCount := &g.unenrolled, source, maxUnenrolledFallbacks
+	if g.isEnrolled != nil && g.isEnrolled(key) {
+		connections, account, maxCount = &g.enrolled, string(key[:]), maxEnrolledFallbacks
+	}
+	now := n.scheduler.Now()
+	if g.load.usesRelays && !connections.makeRoom(account, maxCount, now) {
+		return nil
+	}
+	added := connections.add(account, now, evict)
+	return func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		connections.remove(added)
+	}
 }
 
 func (n *Node) startDialGrants() {
 	g := &n.dialGrants
+	n.relayCallAt = n.scheduler.Now()
+	g.update(replicaLoad{usesRelays: true, hasRoomForResolvers: true}, n.chain.GenesisHash(), n.keys.Signing)
 	g.mutex.Lock()
 	g.cookieSecret = sha256.Sum256(fmt.Appendf(nil, "dial cookie %x %d", []byte(n.keys.Signing), n.WallTime().UnixNano()))
+	g.isEnrolled = func(key schema.PublicKey) bool { return n.executor.GetView().MayReadNames(key) }
 	g.mutex.Unlock()
-	g.setInterval(protocol.DialForSyncs, grantInterval, protocol.DialDeclined)
 	meter := loadMeter{logSize: n.committer.GetSize(), sampledAt: n.scheduler.Now()}
 	sched.Every(n.scheduler, loadSampleInterval, func() {
-		interval, refusal := meter.sampleLoad(n.scheduler.Now(), n.committer.GetSize(), n.frontend.IsBusy(), n.mayVote() && n.hasQuorum())
-		g.setInterval(protocol.DialForCalls, interval, refusal)
-		if interval = grantInterval; !n.names.HasRoom() {
-			interval = 0
-		}
-		g.setInterval(protocol.DialForSyncs, interval, protocol.DialDeclined)
+		load := meter.sampleLoad(n.scheduler.Now(), n.committer.GetSize(), n.relayCallAt, n.frontend.IsBusy(), n.mayVote() && n.hasQuorum())
+		load.hasRoomForResolvers = n.names.HasRoom()
+		g.update(load, n.chain.GenesisHash(), n.keys.Signing)
 	})
 }
 
-// A loadMeter selects the rate of grants for calls.
+// A loadMeter derives the replicaLoad from samples.
 type loadMeter struct {
 	// The last sample has seen logSize at sampledAt.
 	logSize                         int64
@@ -117,9 +196,11 @@ type loadMeter struct {
 	outageAt time.Duration
 }
 
-// sampleLoad returns the interval and the refusal of the grantBudget for calls.
-func (m *loadMeter) sampleLoad(now time.Duration, logSize int64, hasBacklog, hasQuorum bool) (time.Duration, protocol.DialDecision) {
-	if hasBacklog || float64(logSize-m.logSize) >= busyEntryRate*(now-m.sampledAt).Seconds() {
+// sampleLoad takes the time of the last call of a granted relay as relayCallAt.
+func (m *loadMeter) sampleLoad(now time.Duration, logSize int64, relayCallAt time.Duration, hasBacklog, hasQuorum bool) replicaLoad {
+	load := replicaLoad{hasQuorum: hasQuorum, usesRelays: now < relayCallAt+relayTimeout}
+	load.entryRate = float64(max(logSize-m.logSize, 0)) / max(now-m.sampledAt, loadSampleInterval).Seconds()
+	if hasBacklog || load.entryRate >= busyEntryRate {
 		m.busyUntil = now + busyDuration
 	}
 	if now >= m.outageAt {
@@ -128,14 +209,7 @@ func (m *loadMeter) sampleLoad(now time.Duration, logSize int64, hasBacklog, has
 	if m.logSize, m.sampledAt = logSize, now; hasQuorum {
 		m.outageAt = now + minOutage
 	}
-	switch {
-	case !hasQuorum:
-		return 0, protocol.DialUnavailable
-	case now < m.resumesAt:
-		return 0, protocol.DialDeclined
-	case now < m.busyUntil:
-		return busyGrantInterval, protocol.DialDeclined
-	default:
-		return grantInterval, protocol.DialDeclined
-	}
+	load.isBusy = now < m.busyUntil
+	load.isResuming = load.usesRelays && now < m.resumesAt
+	return load
 }

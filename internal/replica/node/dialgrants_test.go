@@ -1,78 +1,203 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
-// probeWithCookie repeats the probe as a host does.
-func probeWithCookie(grants *dialGrants, source string, now time.Duration) bool {
-	decision, cookie := grants.decideProbe(protocol.DialProbe{}, source, now)
-	if decision == protocol.DialNeedsCookie {
-		decision, _ = grants.decideProbe(protocol.DialProbe{Cookie: cookie}, source, now)
-	}
-	return decision == protocol.DialGranted
+var testSigningKey = verifytest.DeriveKey("member")
+
+// newBusyGrants returns those of a replica with a backlog, for which every key is enrolled.
+func newBusyGrants(entryRate float64) *dialGrants {
+	grants := &dialGrants{isEnrolled: func(schema.PublicKey) bool { return true }}
+	load := replicaLoad{hasQuorum: true, usesRelays: true, isBusy: true, hasRoomForResolvers: true, entryRate: entryRate}
+	grants.update(load, schema.Hash{}, testSigningKey)
+	return grants
 }
 
-func TestDialGrantsBoundAFleet(t *testing.T) {
+func buildKeyedRequest(hostKey, signingKey ed25519.PrivateKey, purpose protocol.DialPurpose) protocol.DialRequest {
+	key, _ := heartbeat.NewKeyDeriver(schema.Hash{}, hostKey).DeriveKey(schema.PublicKeyOf(signingKey))
+	return protocol.DialRequest{Purpose: purpose, HostKey: schema.PublicKeyOf(hostKey), Tag: key.ComputeDialTag(purpose)}
+}
+
+// requestWithCookie repeats the request as a host does.
+func requestWithCookie(grants *dialGrants, request protocol.DialRequest, source string, now time.Duration) protocol.DialDecision {
+	response := grants.decideRequest(&request, source, false, now)
+	if request.Cookie = response.Cookie; response.Decision == protocol.DialNeedsCookie {
+		response = grants.decideRequest(&request, source, false, now)
+	}
+	return response.Decision
+}
+
+func TestDialGrantsBoundAFleetByTheReplicasCapacity(t *testing.T) {
 	const hostCount, duration = 100_000, 10 * time.Second
 	for _, sourceCount := range []int{1, 36, hostCount} {
-		var grants dialGrants
-		grants.setInterval(protocol.DialForCalls, busyGrantInterval, protocol.DialDeclined)
-		grantCount, expected := 0, int(duration/busyGrantInterval)
-		for number := range hostCount {
-			if probeWithCookie(&grants, fmt.Sprint(number%sourceCount), time.Duration(number)*duration/hostCount) {
-				grantCount++
+		for entryRate, expected := range map[float64]int{0: 10, 2000: 20, 20_000: 110} {
+			grants, grantCount := newBusyGrants(entryRate), 0
+			for number := range hostCount {
+				now := time.Duration(number) * duration / hostCount
+				if requestWithCookie(grants, protocol.DialRequest{}, fmt.Sprint(number%sourceCount), now) == protocol.DialGranted {
+					grantCount++
+				}
 			}
-		}
-		if grantCount < expected || grantCount > expected+17 {
-			t.Errorf("%d hosts at %d addresses get %d grants, expected %d to %d", hostCount, sourceCount, grantCount, expected, expected+17)
+			if grantCount < expected || grantCount > expected+17 {
+				t.Errorf("%d addresses get %d grants at %v entries a second, expected %d to %d", sourceCount, grantCount, entryRate, expected, expected+17)
+			}
 		}
 	}
 }
 
-// Each millisecond has a probe with a new forged address and the cookie of a real one, and one of 100 real addresses.
+// Each millisecond has a request from a new forged address with the cookie of a real one, and one from one of 100 real addresses.
 func TestFloodOfProbesDeniesNoHostItsGrant(t *testing.T) {
-	var grants dialGrants
-	grants.setInterval(protocol.DialForCalls, busyGrantInterval, protocol.DialDeclined)
-	_, realCookie := grants.decideProbe(protocol.DialProbe{}, "0", 0)
+	grants := newBusyGrants(62_000)
+	realCookie := grants.decideRequest(new(protocol.DialRequest), "0", false, 0).Cookie
 	for now := time.Duration(0); now < 3*protocol.DialGrantPeriod; now += time.Millisecond {
-		grants.decideProbe(protocol.DialProbe{Cookie: realCookie}, fmt.Sprint("forged", now), now)
-		probeWithCookie(&grants, fmt.Sprint(now.Milliseconds()%100), now)
-		if now%protocol.DialGrantPeriod >= 5*time.Second && now%time.Second == 0 && !probeWithCookie(&grants, fmt.Sprint("quiet", now%protocol.DialGrantPeriod), now) {
+		grants.decideRequest(&protocol.DialRequest{Cookie: realCookie}, fmt.Sprint("forged", now), false, now)
+		requestWithCookie(grants, protocol.DialRequest{}, fmt.Sprint(now.Milliseconds()%100), now)
+		if now%protocol.DialGrantPeriod < 5*time.Second || now%time.Second != 0 {
+			continue
+		}
+		if requestWithCookie(grants, protocol.DialRequest{}, fmt.Sprint("quiet", now%protocol.DialGrantPeriod), now) != protocol.DialGranted {
 			t.Fatalf("a quiet host gets no grant at %v", now)
 		}
 	}
 }
 
+// The attacker has a new address in each millisecond, that of the host, and 20 enrolled keys. It also forges the host's tag, and replays it.
+func TestNoNumberOfAddressesDeniesAHostKeyItsGrant(t *testing.T) {
+	const purpose = protocol.DialForExpiry
+	grants, hostKey := newBusyGrants(0), verifytest.DeriveKey("host")
+	request := buildKeyedRequest(hostKey, testSigningKey, purpose)
+	var hostile []protocol.DialRequest
+	for number := range 20 {
+		hostile = append(hostile, buildKeyedRequest(verifytest.DeriveKey(fmt.Sprint(number)), testSigningKey, purpose))
+	}
+	outdated := buildKeyedRequest(hostKey, verifytest.DeriveKey("earlier key of the member"), purpose)
+	for now := time.Duration(0); now < 3*protocol.DialGrantPeriod; now += time.Millisecond {
+		requestWithCookie(grants, outdated, fmt.Sprint("attacker", now), now)
+		requestWithCookie(grants, hostile[now.Milliseconds()%20], "shared", now)
+		requestWithCookie(grants, outdated, "shared", now)
+		if now%protocol.DialGrantPeriod < 2*time.Second || now%time.Second != 0 {
+			continue
+		}
+		if decision := requestWithCookie(grants, request, "shared", now); decision != protocol.DialGranted {
+			t.Fatalf("the host gets the decision %d at %v, expected a grant", decision, now)
+		}
+		if now > protocol.DialGrantPeriod && requestWithCookie(grants, outdated, "shared", now) != protocol.DialUnverified {
+			t.Fatalf("a wrong tag is not reported as unverified at %v", now)
+		}
+	}
+}
+
+func TestRetryDelayFollowsTheNumberOfRefusedHosts(t *testing.T) {
+	for hostCount, expected := range map[int]time.Duration{20: protocol.MinDialRetryDelay, 2000: 10 * time.Second, 100_000: protocol.MaxDialRetryDelay} {
+		grants := new(dialGrants)
+		var response protocol.DialResponse
+		for range hostCount {
+			response = grants.decideRequest(new(protocol.DialRequest), "", false, 0)
+		}
+		if response.Decision != protocol.DialUnavailable || response.RetryAfter != expected {
+			t.Errorf("the last of %d hosts gets %+v, expected a refusal for %v", hostCount, response, expected)
+		}
+	}
+}
+
+func TestConnectedHostsEndTheGrantsOfEachPurposeInTurn(t *testing.T) {
+	grants := newBusyGrants(0)
+	for hostCount := range maxEnrolledFallbacks + 1 {
+		now := time.Duration(hostCount) * time.Second
+		for purpose, maxHostCount := range map[protocol.DialPurpose]int{protocol.DialForRefreshes: 256, protocol.DialForCalls: 320, protocol.DialForExpiry: 1000} {
+			isGranted := requestWithCookie(grants, protocol.DialRequest{Purpose: purpose}, "", now) == protocol.DialGranted
+			if isGranted != (hostCount < maxHostCount) {
+				t.Fatalf("purpose %d is granted with %d connected hosts: %t", purpose, hostCount, isGranted)
+			}
+		}
+		grants.enrolled.add(fmt.Sprint(hostCount), now, nil)
+	}
+	grants.load.usesRelays = false
+	if requestWithCookie(grants, protocol.DialRequest{}, "", time.Hour) != protocol.DialGranted {
+		t.Error("connected hosts end the grants of a fleet whose relays have stopped")
+	}
+}
+
+func TestFallbackConnectionsAreBoundedAndSharedByAccount(t *testing.T) {
+	const maxCount = 10
+	var connections fallbackConnections
+	var evicted []string
+	connect := func(account string, now time.Duration) bool {
+		hasRoom := connections.makeRoom(account, maxCount, now)
+		if hasRoom {
+			connections.add(account, now, func() { evicted = append(evicted, account) })
+		}
+		if connections.byAge.Len() > maxCount {
+			t.Fatalf("%d connections are open, expected at most %d", connections.byAge.Len(), maxCount)
+		}
+		return hasRoom
+	}
+	connect("first", 0)
+	for range 2 * maxCount {
+		connect("hostile", 0)
+	}
+	for number := range maxCount - 2 {
+		if !connect(fmt.Sprint(number), 0) || evicted[len(evicted)-1] != "hostile" {
+			t.Fatalf("host %d has evicted %v, expected a connection of the largest account", number, evicted)
+		}
+	}
+	if connect("early", minFallbackAge-1) {
+		t.Errorf("a host has evicted %v before minFallbackAge", evicted[len(evicted)-1])
+	}
+	if !connect("late", minFallbackAge) || evicted[len(evicted)-1] != "first" {
+		t.Errorf("the evictions are %v, expected that of the oldest connection last", evicted)
+	}
+	for range maxCount {
+		connections.reduceExcess(4)
+	}
+	if connections.byAge.Len() != 4 {
+		t.Errorf("%d connections remain, expected the lower bound of 4", connections.byAge.Len())
+	}
+}
+
 func TestLoadLowersTheRateOfGrantsAndOnlyAnOutageEndsThem(t *testing.T) {
 	var meter loadMeter
-	var now time.Duration
+	var now, relayCallAt time.Duration
 	var logSize int64
 	for _, phase := range []struct {
-		duration              time.Duration
-		entriesPerSample      int64
-		hasBacklog, hasQuorum bool
-		expected              time.Duration
+		duration                         time.Duration
+		entriesPerSample                 int64
+		hasRelays, hasBacklog, hasQuorum bool
+		// expectedRate is 0 if calls get no grant.
+		expectedRate float64
 	}{
-		{4 * time.Second, 0, false, true, 0},
-		{2 * time.Second, 1000, false, true, grantInterval},
-		{time.Minute, 0, true, true, busyGrantInterval},
-		{time.Minute, 2000, false, true, busyGrantInterval},
-		{2 * time.Second, 0, false, false, 0},
-		{4 * time.Second, 0, false, true, 0},
-		{2 * time.Second, 0, false, true, grantInterval},
+		{4 * time.Second, 0, true, false, true, 0},
+		{2 * time.Second, 1000, true, false, true, idleGrantRate},
+		{time.Minute, 0, true, true, true, 1},
+		{time.Minute, 2000, true, false, true, 5},
+		{2 * time.Second, 0, true, false, false, 0},
+		{4 * time.Second, 0, true, false, true, 0},
+		{2 * time.Second, 0, true, false, true, idleGrantRate},
+		{time.Minute, 0, false, false, false, 0},
+		{loadSampleInterval, 0, false, false, true, idleGrantRate},
 	} {
-		var interval time.Duration
+		var load replicaLoad
 		for range phase.duration / loadSampleInterval {
-			now, logSize = now+loadSampleInterval, logSize+phase.entriesPerSample
-			interval, _ = meter.sampleLoad(now, logSize, phase.hasBacklog, phase.hasQuorum)
+			if now, logSize = now+loadSampleInterval, logSize+phase.entriesPerSample; phase.hasRelays {
+				relayCallAt = now
+			}
+			load = meter.sampleLoad(now, logSize, relayCallAt, phase.hasBacklog, phase.hasQuorum)
 		}
-		if interval != phase.expected {
-			t.Errorf("the interval after %+v is %v", phase, interval)
+		rate := callGrantPolicy.computeRate(&load)
+		if !load.hasQuorum || load.isResuming {
+			rate = 0
+		}
+		if rate != phase.expectedRate || load.usesRelays != phase.hasRelays {
+			t.Errorf("the load after %+v is %+v, with the rate %v", phase, load, rate)
 		}
 	}
 }

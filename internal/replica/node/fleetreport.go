@@ -26,6 +26,7 @@ func (s *Session) recordRelayLoad(rowCount, requestCount int) {
 		s.relayHost = s.node.executor.GetView().GetKeyOwner(s.key)
 	}
 	if s.relayHost != "" {
+		s.node.relayCallAt = s.node.scheduler.Now()
 		s.node.fleet.RecordRelayLoad(s.node.scheduler.WallTime(), s.relayHost, rowCount, requestCount)
 	}
 }

@@ -120,6 +120,8 @@ type Node struct {
 	checkpointReads checkpointReads
 	lag             lagDetector
 	dialGrants      dialGrants
+	// relayCallAt is the time of the last call of a granted relay, or of the start.
+	relayCallAt time.Duration
 
 	activationTimers activationTimers
 

@@ -99,6 +99,9 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		s.client.Cancel(id)
 		return nil
 	case *protocol.Sync:
+		if s.client.IsRelay() {
+			n.relayCallAt = n.scheduler.Now()
+		}
 		return s.syncNames(call.Payload, reply)
 	case *protocol.HeartbeatColumn:
 		return s.recordColumn(call, reply)

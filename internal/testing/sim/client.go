@@ -34,6 +34,8 @@ type Client struct {
 	DatagramCount int
 	// ReplicaDialCount counts the connections that its host logic has opened to replicas.
 	ReplicaDialCount int
+	// OnReplicaDial, unless nil, gets the address of each.
+	OnReplicaDial func(address string)
 
 	cluster    *Cluster
 	datacenter string

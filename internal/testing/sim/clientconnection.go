@@ -66,6 +66,9 @@ type clientConnection struct {
 	// process is nil if the machine had none at the dial. Session is zero until its side of the handshake has ended.
 	process server
 	session serverSession
+	// ticket is that of a host that dials a replica in place of its relays. removeFallback is nil until the replica counts it.
+	ticket         *protocol.DialRequest
+	removeFallback func()
 	// Frames arrive no earlier than these times, one for each direction.
 	callArrival, replyArrival time.Duration
 	isClosed                  bool
@@ -82,6 +85,9 @@ func (p clientProcess) Dial(address string, hostKey ed25519.PrivateKey, handler 
 		return p.client.dialServer(&to.Client.Machine, relayServer{clientProcess{to.Client}, to.Core}, hostKey, handler)
 	}
 	p.client.ReplicaDialCount++
+	if p.client.OnReplicaDial != nil {
+		p.client.OnReplicaDial(address)
+	}
 	machines := slices.DeleteFunc(slices.Clone(cluster.Replicas), func(r *Replica) bool { return r.Address != address })
 	if len(machines) == 0 {
 		machines = []*Replica{new(Replica)}
@@ -102,14 +108,17 @@ func (c *Client) dialServer(machine *Machine, process server, hostKey ed25519.Pr
 		connection.callArrival += connection.drawDelay()
 	}
 	c.cluster.After(2*connection.drawDelay(), connection.watchProcesses)
+	connection.ticket = handler.GetTicket()
 	connection.transmitCall(0, func() {
-		connection.process.runHandshake(func() { connection.openSession(schema.PublicKeyOf(hostKey)) })
+		if connection.admitTicket() {
+			connection.process.runHandshake(func() { connection.openSession(schema.PublicKeyOf(hostKey)) })
+		}
 	})
 	return connection
 }
 
 func (c *clientConnection) openSession(clientKey schema.PublicKey) {
-	if !c.isClosed {
+	if !c.isClosed && c.addFallback(clientKey) {
 		c.session = c.process.openSession(clientKey, c.sendReply)
 		c.transmitReply(0, func() { c.handler.HandleOpen(c.session.key) })
 	}
@@ -140,7 +149,9 @@ func (c *clientConnection) Close() {
 	if !c.isClosed && c.session.close != nil {
 		c.process.After(max(c.drawDelay(), c.callArrival-c.process.Now()), c.session.close)
 	}
-	c.isClosed = true
+	if c.isClosed = true; c.removeFallback != nil {
+		c.removeFallback()
+	}
 }
 
 // Send implements peers.Socket.

@@ -1,11 +1,18 @@
 package sim
 
 import (
+	"slices"
+	"time"
+
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
+
+// claimedRetryDelay is the RetryAfter of a Replica.ClaimedDialDecision.
+const claimedRetryDelay = 8 * time.Second
 
 // SendDatagram implements peers.Network.
 func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload []byte, receive func([]byte)) {
@@ -35,17 +42,13 @@ func (p clientProcess) SendDatagram(scope *sched.Scope, address string, payload 
 // answerDatagram returns no answer or one. The rows pass through a session of key, so that a liar's behaviours apply.
 func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte {
 	p.chargeMessage(len(payload))
-	if p.replica.OnDatagram != nil {
-		p.replica.OnDatagram()
+	if p.replica.OnDialRequest != nil {
+		p.replica.OnDialRequest()
 	}
-	answer := p.node.AnswerDialProbe(payload, key.String())
-	if claimed := p.replica.ClaimedDialDecision; claimed != nil {
-		answer = protocol.AnswerDialProbe(payload, func(protocol.DialProbe) (protocol.DialDecision, uint64) { return *claimed, 0 })
-	}
-	if answer != nil {
+	if answer := p.answerDialRequest(key, payload); answer != nil {
 		return [][]byte{answer}
 	}
-	return heartbeat.AnswerDatagrams([]*heartbeat.Column{heartbeat.ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) (acks []protocol.HeartbeatAck) {
+	answers := heartbeat.AnswerDatagrams([]*heartbeat.Column{heartbeat.ParseDatagram(payload)}, func(rows []protocol.HeartbeatRow) (acks []protocol.HeartbeatAck) {
 		session := p.inbox.NewSession(key, func(frame protocol.Frame) {
 			acks = make([]protocol.HeartbeatAck, len(rows))
 			if reply, isReply := frame.Message.(*protocol.HeartbeatReply); isReply {
@@ -57,5 +60,23 @@ func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte 
 		session.Handle(protocol.Frame{CallID: 1, Message: call})
 		session.Close()
 		return acks
+	})
+	if p.replica.DropsHeartbeatAnswers {
+		return nil
+	}
+	return answers
+}
+
+// answerDialRequest returns nil unless payload is one.
+func (p *process) answerDialRequest(key schema.PublicKey, payload []byte) []byte {
+	claimed := p.replica.ClaimedDialDecision
+	if request := new(protocol.DialRequest); wire.Unmarshal(payload, request) == nil && slices.Contains(p.replica.DeclinedPurposes, request.Purpose) {
+		claimed = new(protocol.DialDeclined)
+	}
+	if claimed == nil {
+		return p.node.AnswerDialRequest(payload, key.String())
+	}
+	return protocol.AnswerDialRequest(payload, func(*protocol.DialRequest) protocol.DialResponse {
+		return protocol.DialResponse{Decision: *claimed, RetryAfter: claimedRetryDelay}
 	})
 }

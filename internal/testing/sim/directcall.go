@@ -79,3 +79,5 @@ func (d *directCaller) HandleClose(err error) {
 		d.finishCall(id, nil, err)
 	}
 }
+
+func (*directCaller) GetTicket() *protocol.DialRequest { return nil }

@@ -220,7 +220,7 @@ func TestResolverSeldomDialsReplicasDuringAnOutage(t *testing.T) {
 
 // Each relay accepts the request and withholds its outcome.
 func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheReplicasDecline(t *testing.T) {
-	for name, test := range map[string]struct{ floodCount, declinerCount int }{"idle": {}, "busy": {floodCount: 1500}, "declining": {declinerCount: 5}} {
+	for name, test := range map[string]struct{ floodCount, declinerCount int }{"idle": {}, "busy": {floodCount: 1500}, "declining": {declinerCount: 7}} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, 0, 0)
 			require(t, workload.Drain(time.Minute))

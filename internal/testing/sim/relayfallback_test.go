@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/names"
+	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -21,25 +23,65 @@ func claimDialDecision(decision protocol.DialDecision, replicas ...*Replica) {
 	}
 }
 
+// floodDialRequests precedes each request of a host with those of an attacker, for every purpose: from new addresses and from that
+// of victim, both with their cookies, with the proven keys of all relays, and with forged tags for the key of victim.
+func floodDialRequests(t *testing.T, cluster *Cluster, victim *Client) {
+	for _, replica := range cluster.Replicas {
+		ask := func(request protocol.DialRequest, source string) {
+			var response protocol.DialResponse
+			for range 2 {
+				require(t, wire.Unmarshal(replica.Node.AnswerDialRequest(wire.Marshal(&request), source), &response))
+				request.Cookie = response.Cookie
+			}
+		}
+		var relayRequests []protocol.DialRequest
+		for _, r := range cluster.Relays {
+			key, err := heartbeat.NewKeyDeriver(cluster.Genesis.Hash(), r.Client.Key).DeriveKey(schema.PublicKeyOf(replica.process.directory.SigningKey))
+			require(t, err)
+			for purpose := range protocol.DialPurposeCount {
+				relayRequests = append(relayRequests, protocol.DialRequest{Purpose: purpose, HostKey: schema.PublicKeyOf(r.Client.Key), Tag: key.ComputeDialTag(purpose)})
+			}
+		}
+		replica.OnDialRequest = func() {
+			for purpose := range protocol.DialPurposeCount {
+				for number := range 150 {
+					forged := protocol.DialRequest{Purpose: purpose, HostKey: schema.PublicKeyOf(victim.Key)}
+					ask(forged, fmt.Sprint("attacker", cluster.Now(), number))
+					ask(forged, victim.getSource())
+				}
+			}
+			for _, request := range relayRequests {
+				ask(request, victim.getSource())
+			}
+		}
+	}
+}
+
 // The relays withhold each certificate. The first timeout of a renewal is shorter than the longest delay of the fallback.
 func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
 	for name, test := range map[string]struct {
 		// The first declinerCount replicas decline every dial, and the last unreachableCount get no datagram.
 		declinerCount, unreachableCount int
-		timeout                         time.Duration
+		// isFlooded has the relays take all grants that they can.
+		isFlooded bool
+		timeout   time.Duration
 	}{
 		"correct replicas":             {timeout: 5500 * time.Millisecond},
 		"two replicas lie":             {declinerCount: 2, timeout: 10 * time.Second},
-		"all grants are taken":         {declinerCount: 7, timeout: 11 * time.Minute},
-		"without datagrams":            {unreachableCount: 7, timeout: 130 * time.Second},
-		"datagrams reach two replicas": {unreachableCount: 5, timeout: 130 * time.Second},
-		"datagrams reach only liars":   {declinerCount: 2, unreachableCount: 5, timeout: 130 * time.Second},
+		"all grants are taken":         {isFlooded: true, timeout: 125 * time.Second},
+		"without datagrams":            {unreachableCount: 7, timeout: 125 * time.Second},
+		"datagrams reach two replicas": {unreachableCount: 5, timeout: 125 * time.Second},
+		"datagrams reach only liars":   {declinerCount: 2, unreachableCount: 5, timeout: 125 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, make([]int, 16)...)
 			claimDialDecision(protocol.DialDeclined, cluster.Replicas[:test.declinerCount]...)
 			for _, replica := range cluster.Replicas[7-test.unreachableCount:] {
 				replica.DropsDatagrams = true
+			}
+			if test.isFlooded {
+				keepBusy(t, cluster)
+				floodDialRequests(t, cluster, workload.Client)
 			}
 			if elapsed := measureWithheldRenewal(t, cluster, workload); elapsed > test.timeout {
 				t.Errorf("the renewal has taken %v, expected at most %v", elapsed, test.timeout)
@@ -48,7 +90,7 @@ func TestRenewalReachesTheReplicasWhileRelaysServeOtherRequests(t *testing.T) {
 	}
 }
 
-// Two liars grant every dial, and the other replicas have no grant left or no quorum.
+// Two liars grant every dial, which costs only them. The other replicas have no grant left or no quorum.
 func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 	for name, isOutage := range map[string]bool{"backlog": false, "outage": true} {
 		t.Run(name, func(t *testing.T) {
@@ -60,6 +102,9 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 			workload.Crash()
 			if isOutage {
 				crashAll(cluster.Replicas[4:]...)
+				require(t, cluster.RunUntil(10*time.Second, "the other replicas notice the outage", func() bool {
+					return !slices.ContainsFunc(cluster.Replicas[:4], (*Replica).IsServing)
+				}))
 			}
 			for _, r := range cluster.Relays {
 				r.Lie("drop-requests")
@@ -67,15 +112,15 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 			for number := range 20 {
 				client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", number))}, func(*submit.Result, error) {})
 			}
-			require(t, cluster.RunFor(30*time.Second))
-			if client.ReplicaDialCount > 0 || client.DatagramCount == 0 || client.DatagramCount > 6*(1+7) {
-				t.Errorf("%d dials of replicas and %d datagrams, expected no dial and at most six probes", client.ReplicaDialCount, client.DatagramCount)
-			}
-			if !isOutage { // With five faulty replicas, two refusals prove nothing.
-				if require(t, cluster.RunFor(50*time.Second)); client.ReplicaDialCount > 0 {
-					t.Errorf("%d dials of replicas after the delay for blocked datagrams, expected none", client.ReplicaDialCount)
+			client.OnReplicaDial = func(address string) {
+				if address != cluster.Replicas[0].Address && address != cluster.Replicas[1].Address {
+					t.Errorf("the host has dialled the correct replica at %s at %v, expected no dial", address, cluster.Now())
 				}
 			}
+			if require(t, cluster.RunFor(30*time.Second)); client.DatagramCount == 0 || client.DatagramCount > 6*(1+7) {
+				t.Errorf("the host has sent %d datagrams, expected 1 to 48", client.DatagramCount)
+			}
+			require(t, cluster.RunFor(5*time.Minute))
 		})
 	}
 }
@@ -131,28 +176,29 @@ func TestHostWithoutRunningRelaysDialsOnlyReplicasThatGrantIt(t *testing.T) {
 	require(t, outcomes[0])
 }
 
-// A replica's rate of grants bounds the hosts that leave their relays, however many calls each has and however long they wait.
-// Under contention no host has f+1 grants at once, so it must keep them.
-func TestHostLeavesItsRelaysOnceItHasCollectedEnoughGrants(t *testing.T) {
+// A replica's rate of grants bounds its connections, however many calls each host has and however long they wait.
+func TestHostDialsOnlyTheReplicaThatGrantsIt(t *testing.T) {
 	cluster, workload := bootWithRelays(t, 0, 0, 0)
 	for _, r := range cluster.Relays {
 		r.Lie("drop-requests")
 	}
 	client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head})
 	workload.Crash()
+	committedCount := 0
 	for number := range 5 {
-		client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", number))}, func(*submit.Result, error) {})
+		client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", number))}, func(_ *submit.Result, err error) {
+			require(t, err)
+			committedCount++
+		})
 	}
-	for grantCount, granting := range cluster.Replicas[:3] {
-		if client.ReplicaDialCount > 0 {
-			t.Fatalf("the host has dialled %d replicas with %d grants, expected none", client.ReplicaDialCount, grantCount)
-		}
-		claimDialDecision(protocol.DialDeclined, cluster.Replicas...)
-		granting.ClaimedDialDecision = nil
-		require(t, cluster.RunFor(70*time.Second))
+	claimDialDecision(protocol.DialDeclined, cluster.Replicas...)
+	if require(t, cluster.RunFor(70*time.Second)); client.ReplicaDialCount > 0 {
+		t.Fatalf("the host has dialled %d replicas without a grant, expected none", client.ReplicaDialCount)
 	}
-	if client.ReplicaDialCount == 0 {
-		t.Error("the host has dialled no replica with three grants")
+	cluster.Replicas[6].ClaimedDialDecision = nil
+	require(t, cluster.RunUntil(70*time.Second, "the requests have committed", func() bool { return committedCount == 5 }))
+	if client.ReplicaDialCount != 1 {
+		t.Errorf("the host has dialled %d replicas with one grant, expected 1", client.ReplicaDialCount)
 	}
 }
 
@@ -175,12 +221,12 @@ func TestShortCertificateIsRenewedInTimeDespiteLyingRelaysAndAFlood(t *testing.T
 			}
 		})
 		var answers [3]protocol.DialAnswer
-		replica.OnDatagram = func() {
+		replica.OnDialRequest = func() {
 			for number := range 300 {
 				answer := &answers[number%len(answers)]
 				probe := wire.Marshal(&protocol.DialProbe{Cookie: answer.Cookie})
-				replica.Node.AnswerDialProbe(probe, fmt.Sprint("forged", cluster.Now(), number))
-				require(t, wire.Unmarshal(replica.Node.AnswerDialProbe(probe, fmt.Sprint("relay", number%len(answers))), answer))
+				replica.Node.AnswerDialRequest(probe, fmt.Sprint("forged", cluster.Now(), number))
+				require(t, wire.Unmarshal(replica.Node.AnswerDialRequest(probe, fmt.Sprint("relay", number%len(answers))), answer))
 			}
 		}
 	}
@@ -217,7 +263,7 @@ func measureWithheldRenewal(t *testing.T, cluster *Cluster, workload *Workload) 
 	identity, start := agent.identities["b1"], cluster.Now()
 	held := identity.GetCredential()
 	identity.Renew()
-	require(t, cluster.RunUntil(12*time.Minute, "the certificate is renewed", func() bool { return identity.GetCredential() != held }))
+	require(t, cluster.RunUntil(10*time.Minute, "the certificate is renewed", func() bool { return identity.GetCredential() != held }))
 	return cluster.Now() - start
 }
 

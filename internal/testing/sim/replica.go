@@ -26,8 +26,12 @@ const maxWorkDuration = time.Millisecond
 type Replica struct {
 	// ClaimedDialDecision, unless nil, replaces its decision about each dial probe.
 	ClaimedDialDecision *protocol.DialDecision
-	// OnDatagram, unless nil, precedes its answer to each datagram.
-	OnDatagram func()
+	// DeclinedPurposes holds those for which it has no grant left.
+	DeclinedPurposes []protocol.DialPurpose
+	// DropsHeartbeatAnswers makes it count the datagrams of heartbeats without answering them.
+	DropsHeartbeatAnswers bool
+	// OnDialRequest, unless nil, precedes its answer to each datagram and to each ticket.
+	OnDialRequest func()
 	// Slowdown is the fraction by which its work takes more processor time, while Cluster.CoreCount is set.
 	Slowdown float64
 	// DropsDatagrams makes the network lose the UDP traffic to it.

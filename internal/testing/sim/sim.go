@@ -36,6 +36,8 @@ type Options struct {
 type Cluster struct {
 	// OnClientCall, unless nil, gets each call and each datagram that a replica receives from the client with key.
 	OnClientCall func(key schema.PublicKey, call protocol.Message)
+	// OnFallbackConnection, unless nil, follows each handshake of a replica with a host that has relays.
+	OnFallbackConnection func()
 	// DropsDatagrams makes the network lose all UDP traffic.
 	DropsDatagrams bool
 	// HasBadlySignedRequests clears liar.Plan.HasMalformedRequests in later calls of Lie.

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"container/list"
+	"time"
+)
+
+const (
+	// These bound the connections of hosts that have relays, while the fleet uses relays.
+	maxEnrolledFallbacks, maxUnenrolledFallbacks = 352, 48
+	// minFallbackAge is the time that a connection has for its calls before one of an equal account evicts it.
+	minFallbackAge = 3 * time.Second
+	// A sample evicts one in excessDivisor of the connections beyond the bound, so that relays that return have time to take their hosts.
+	excessDivisor = 64
+)
+
+// fallbackConnections divides a number of connections among accounts. The zero value is empty.
+type fallbackConnections struct {
+	// byAge holds each *fallbackConnection, oldest first.
+	byAge  list.List
+	counts map[string]int
+}
+
+type fallbackConnection struct {
+	account  string
+	openedAt time.Duration
+	evict    func()
+	// element is nil once the connection is removed.
+	element *list.Element
+}
+
+func (c *fallbackConnections) countAccounts() int { return len(c.counts) }
+
+func (c *fallbackConnections) add(account string, now time.Duration, evict func()) *fallbackConnection {
+	if c.counts == nil {
+		c.counts = map[string]int{}
+	}
+	added := &fallbackConnection{account: account, openedAt: now, evict: evict}
+	added.element = c.byAge.PushBack(added)
+	c.counts[account]++
+	return added
+}
+
+// remove is idempotent.
+func (c *fallbackConnections) remove(removed *fallbackConnection) {
+	if removed.element == nil {
+		return
+	}
+	c.byAge.Remove(removed.element)
+	removed.element = nil
+	if c.counts[removed.account]--; c.counts[removed.account] == 0 {
+		delete(c.counts, removed.account)
+	}
+}
+
+// makeRoom reports whether account may add a connection. With maxCount of them, it evicts the oldest of the largest account.
+func (c *fallbackConnections) makeRoom(account string, maxCount int, now time.Duration) bool {
+	if c.byAge.Len() < maxCount {
+		return true
+	}
+	var evicted *fallbackConnection
+	for element, index := c.byAge.Front(), 0; index < maxCount; element, index = element.Next(), index+1 {
+		candidate, _ := element.Value.(*fallbackConnection)
+		if evicted == nil || c.counts[candidate.account] > c.counts[evicted.account] {
+			evicted = candidate
+		}
+	}
+	if c.counts[evicted.account] <= c.counts[account]+1 && now < evicted.openedAt+minFallbackAge {
+		return false
+	}
+	c.evictConnection(evicted)
+	return true
+}
+
+// reduceExcess evicts some of the oldest connections, if there are more than maxCount.
+func (c *fallbackConnections) reduceExcess(maxCount int) {
+	for range (c.byAge.Len() - maxCount + excessDivisor - 1) / excessDivisor {
+		oldest, _ := c.byAge.Front().Value.(*fallbackConnection)
+		c.evictConnection(oldest)
+	}
+}
+
+func (c *fallbackConnections) evictConnection(evicted *fallbackConnection) {
+	c.remove(evicted)
+	evicted.evict()
+}

@@ -1,0 +1,117 @@
+package node
+
+import (
+	"math"
+	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/schema"
+)
+
+const (
+	// idleGrantRate is about a third of the handshakes per second that package transport serves beside relays.
+	idleGrantRate = 300
+	// Refused hosts are told to return retrySpacing apart, so few of them wait briefly and many cause few datagrams.
+	retrySpacing = 5 * time.Millisecond
+)
+
+// A grantPolicy holds the limits of one grantBudget.
+type grantPolicy struct {
+	// A busy replica grants minBusyRate dials per second, and one more for each entriesPerGrant log entries. A dial costs about as
+	// much as three entries, so the grants take a fixed share of any machine's capacity.
+	minBusyRate, entriesPerGrant float64
+	// burst is the size of each of the budget's three parts.
+	burst float64
+	// maxHostCount is the number of connected hosts from which a fleet with relays gets no grant.
+	maxHostCount int
+}
+
+// Resolvers stay connected, so they have the lowest maxHostCount. A host that is about to lose a certificate evicts another.
+var (
+	callGrantPolicy   = grantPolicy{minBusyRate: 1, entriesPerGrant: 2000, burst: 8, maxHostCount: 320}
+	syncGrantPolicy   = grantPolicy{minBusyRate: 8, entriesPerGrant: 500, burst: 64, maxHostCount: 256}
+	expiryGrantPolicy = grantPolicy{minBusyRate: 8, entriesPerGrant: 200, burst: 16, maxHostCount: math.MaxInt}
+)
+
+// computeRate returns the grants per second.
+func (p *grantPolicy) computeRate(load *replicaLoad) float64 {
+	if !load.isBusy {
+		return idleGrantRate
+	}
+	return min(p.minBusyRate+load.entryRate/p.entriesPerGrant, idleGrantRate)
+}
+
+type keyStatus uint8
+
+const (
+	keyUnknown keyStatus = iota
+	// keyUnverified is that of an enrolled key with a wrong tag.
+	keyUnverified
+	keyProven
+)
+
+// An applicant is the sender of a dial request.
+type applicant struct {
+	source         string
+	isSourceProven bool
+	hostKey        schema.PublicKey
+	checkKey       func() keyStatus
+}
+
+// A grantBudget is a token bucket of three equal parts. Anyone may take from the first. A proven source address may take one grant of
+// the second in each protocol.DialGrantPeriod, and an enrolled host key one of the third. So no number of addresses denies a host its grant.
+type grantBudget struct {
+	// spentCount is the number of grants that the bucket lacked at refilledAt.
+	spentCount float64
+	refilledAt time.Duration
+	// sources and hostKeys hold those that have taken their grant in the period that ends at periodEnd.
+	sources   map[string]bool
+	hostKeys  map[schema.PublicKey]bool
+	periodEnd time.Duration
+	// lastRetryAt is the latest time at which a refused host is expected back.
+	lastRetryAt time.Duration
+}
+
+func (b *grantBudget) refill(rate float64, now time.Duration) {
+	if now > b.refilledAt {
+		b.spentCount = max(b.spentCount-rate*(now-b.refilledAt).Seconds(), 0)
+		b.refilledAt = now
+	}
+	if now >= b.periodEnd {
+		b.periodEnd = now + protocol.DialGrantPeriod
+		b.sources, b.hostKeys = map[string]bool{}, map[schema.PublicKey]bool{}
+	}
+}
+
+func (b *grantBudget) decideGrant(burst float64, a applicant) protocol.DialDecision {
+	if b.spentCount < burst {
+		b.spentCount++
+		return protocol.DialGranted
+	}
+	status := keyUnknown
+	if b.spentCount < 3*burst || b.hostKeys[a.hostKey] {
+		status = a.checkKey()
+	}
+	switch hasSourceGrant := b.spentCount < 2*burst && !b.sources[a.source]; {
+	case status == keyProven && b.hostKeys[a.hostKey]: // The first response may be lost, or may have answered a replay.
+		return protocol.DialGranted
+	case status == keyProven:
+		b.hostKeys[a.hostKey] = true
+	case hasSourceGrant && a.isSourceProven:
+		b.sources[a.source] = true
+	case hasSourceGrant:
+		return protocol.DialNeedsCookie
+	case status == keyUnverified:
+		return protocol.DialUnverified
+	default:
+		return protocol.DialDeclined
+	}
+	b.spentCount++
+	return protocol.DialGranted
+}
+
+// scheduleRetry returns the RetryAfter of a refusal.
+func (b *grantBudget) scheduleRetry(now time.Duration) time.Duration {
+	b.lastRetryAt = min(max(b.lastRetryAt, now)+retrySpacing, now+protocol.MaxDialRetryDelay)
+	return max(b.lastRetryAt-now, protocol.MinDialRetryDelay)
+}
