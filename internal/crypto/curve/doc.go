@@ -4,6 +4,6 @@
 // journal/curve-arithmetic.md has the measurements that justify a second point type.
 //
 // Invariants: a Point that this package returns is on the curve, though not always of prime order;
-// the formulas are complete, so no input is a special case; MultiplyBase, MultiplyBaseAll, Add, IsIdentity
-// and Normalize take time independent of their inputs, and the rest is for public values only.
+// the formulas are complete, so no input is a special case; MultiplyBase, MultiplyBaseAll, Add, IsIdentity,
+// Normalize and ComputeSharedSecrets take time independent of their inputs, and the rest is for public values only.
 package curve

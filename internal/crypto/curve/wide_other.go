@@ -11,7 +11,8 @@ const hasWideLanes, wideLaneCount = false, 8
 
 const noWideLanes = "curve: this build has no code for AVX-512"
 
-func evaluateWide([]term) Point                       { panic(noWideLanes) }
-func multiplyWide([]Point, []term)                    { panic(noWideLanes) }
-func multiplyBaseWide([]Point, []edwards25519.Scalar) { panic(noWideLanes) }
-func raiseForSquareRootsWide([]fp.Elt)                { panic(noWideLanes) }
+func evaluateWide([]term) Point                                  { panic(noWideLanes) }
+func multiplyWide([]Point, []term)                               { panic(noWideLanes) }
+func multiplyBaseWide([]Point, []edwards25519.Scalar)            { panic(noWideLanes) }
+func computeSharedSecretsWide([][32]byte, *[32]byte, [][32]byte) { panic(noWideLanes) }
+func raiseForSquareRootsWide([]fp.Elt)                           { panic(noWideLanes) }

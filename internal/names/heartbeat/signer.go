@@ -61,12 +61,12 @@ func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, memb
 	if !hostKey.Equal(s.hostKey) {
 		s.hostKey, s.deriver, s.members = hostKey, NewKeyDeriver(s.genesis, hostKey), map[schema.MemberID]*memberState{}
 	}
-	maps.DeleteFunc(s.members, func(id schema.MemberID, _ *memberState) bool { return membership.ByID(id) == nil })
+	s.updateMembers(membership)
 	count, selector := len(membership.Members), process.ComputeSelector(schema.PublicKeyOf(hostKey))
 	round := &Round{&protocol.Heartbeat{Rows: make([]protocol.AddressedRow, 0, count)}, now, MaxAckDelay, membership, make([]rowSource, 0, count)}
 	for position := range membership.Members {
 		member := &membership.Members[position]
-		state := s.updateMember(member)
+		state := s.members[member.ID]
 		date := state.clock.Add(now - state.sampledAt)
 		if state.ackedKey == nil { // a random date only asks for the clock, and no earlier acknowledgement answers it
 			date = DrawClock(s.random)
@@ -90,17 +90,23 @@ func DrawClock(random io.Reader) Clock {
 	return Clock(binary.BigEndian.Uint64(buffer[:])).Add(0)
 }
 
-func (s *Signer) updateMember(member *schema.Member) *memberState {
-	state := s.members[member.ID]
-	if state == nil {
-		state = new(memberState)
-		s.members[member.ID] = state
+// updateMembers derives the keys of all new signing keys together, which is faster than one at a time.
+func (s *Signer) updateMembers(membership *schema.Membership) {
+	maps.DeleteFunc(s.members, func(id schema.MemberID, _ *memberState) bool { return membership.ByID(id) == nil })
+	var changed []*memberState
+	var signingKeys []schema.PublicKey
+	for i := range membership.Members {
+		member := &membership.Members[i]
+		if s.members[member.ID] == nil {
+			s.members[member.ID] = new(memberState)
+		}
+		if state := s.members[member.ID]; state.signingKey != member.SigningKey {
+			changed, signingKeys = append(changed, state), append(signingKeys, member.SigningKey)
+		}
 	}
-	if state.signingKey != member.SigningKey {
-		key, _ := s.deriver.DeriveKey(member.SigningKey) // a membership has valid keys
-		state.signingKey, state.key = member.SigningKey, &key
+	for i, key := range s.deriver.DeriveKeys(signingKeys) { // a membership has valid keys
+		changed[i].signingKey, changed[i].key = signingKeys[i], &key
 	}
-	return state
 }
 
 // A Result says what a Round has achieved.

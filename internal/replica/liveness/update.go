@@ -10,7 +10,7 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// maxKeysPerJob keys take about 7 ms to derive, for which the verification of requests may wait. A host cannot be heard
+// maxKeysPerJob keys take 1 to 4 ms to derive, for which the verification of requests may wait. A host cannot be heard
 // without its key, so maxConcurrentJobs derive those of new hosts. After a rotation the previous keys serve, and one job does.
 const maxKeysPerJob, maxConcurrentJobs = 128, 8
 
@@ -118,9 +118,9 @@ func (d *Detector) deriveKeys(class sched.Class, publicKeys []schema.PublicKey, 
 	pendingCount := max(1, (len(publicKeys)+maxKeysPerJob-1)/maxKeysPerJob)
 	for job := range pendingCount {
 		d.config.Scheduler.Go(class, func() {
-			for position := job * maxKeysPerJob; position < min((job+1)*maxKeysPerJob, len(publicKeys)); position++ {
-				key, _ := deriver.DeriveKey(publicKeys[position]) // an enrolled key is valid
-				derived[position] = &key
+			first := job * maxKeysPerJob
+			for offset, key := range deriver.DeriveKeys(publicKeys[first:min(first+maxKeysPerJob, len(publicKeys))]) { // an enrolled key is valid
+				derived[first+offset] = &key
 			}
 		}, func() {
 			if pendingCount--; pendingCount > 0 {
