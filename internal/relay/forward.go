@@ -114,6 +114,17 @@ func (r *forwardedRequest) hasPriority() bool {
 	return err == nil && request.Operation.Priority() != schema.PriorityService
 }
 
+// outlastsCancellation holds for a request with priority, except for an OpenIncarnation. Its host has stopped or sends a new one,
+// which would lose its priority behind this one.
+func (r *forwardedRequest) outlastsCancellation() bool {
+	request, err := schema.ParseRequest(r.message.Request)
+	if err != nil {
+		return false
+	}
+	_, isOpening := request.Operation.(*schema.OpenIncarnation)
+	return !isOpening && request.Operation.Priority() != schema.PriorityService
+}
+
 // acceptRequest needs no enrolment, since a host enrols through it.
 func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 	session := c.session
@@ -153,7 +164,7 @@ func (f *forwarder) cancelRequest(r *forwardedRequest) {
 	r.isCancelled = true
 	r.call.session.forgetRequest(r.call.CallID)
 	switch {
-	case r.hasPriority():
+	case r.outlastsCancellation():
 		r.scope.After(removalTimeout, func() { f.abortRequest(r) })
 	case r.job.isQueued() || f.isLoaded(r):
 		f.abortRequest(r)
