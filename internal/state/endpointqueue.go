@@ -2,6 +2,9 @@ package state
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/base/workcount"
@@ -25,7 +28,20 @@ const (
 	// A visit also reads the instance's other registrations, so the cost of a host's turns grows with the square of its processes. Once
 	// it has read sharedReadsPerScan of those, its further turns of that scan only go to the end of the queue, for deferralCost each.
 	sharedReadsPerScan, deferralCost = registrationsPerTurn, 1 + statusChangeCost
+	// A host's turns of one batch take one opening from its rate for each costPerOpening, unless they follow a mark. So with the
+	// default rate, its adoptions use about one budget a second.
+	costPerOpening = 64
 )
+
+// A queueRun is what the turns of one batch share. No request runs between them.
+type queueRun struct {
+	// sharedReadCounts has, by host, the other registrations that the turns of this scan have read.
+	sharedReadCounts map[string]int
+	// visitedInstances has the keys of those that had several registrations. A second visit would change nothing.
+	visitedInstances map[trie.Key]bool
+	// requestedCosts has, by host, the cost of the turns of live incarnations.
+	requestedCosts map[string]int
+}
 
 // A queuedUpdate record is an element of the queue.
 type queuedUpdate struct {
@@ -68,6 +84,7 @@ func (v *View) HasQueuedEndpoints() bool {
 }
 
 func (t *transaction) updateQueuedEndpoints() {
+	run := queueRun{map[string]int{}, map[trie.Key]bool{}, map[string]int{}}
 	for budget := endpointBudget; budget > 0; {
 		var updates []*queuedUpdate
 		for _, value := range t.records.Scan(kindQueuedUpdate.prefix()) {
@@ -76,25 +93,41 @@ func (t *transaction) updateQueuedEndpoints() {
 			}
 		}
 		if len(updates) == 0 {
-			return
+			break
 		}
-		for sharedReadCounts := map[string]int{}; len(updates) > 0 && budget > 0; updates = updates[1:] {
-			budget -= t.runTurn(updates[0], budget, sharedReadCounts)
+		for clear(run.sharedReadCounts); len(updates) > 0 && budget > 0; updates = updates[1:] {
+			record, _ := loadIncarnation(t.records, updates[0].Index)
+			cost := t.runTurn(record, updates[0].First, budget, &run)
+			if record.Status == registry.Live && t.rules.ChargesEndpointUpdates {
+				run.requestedCosts[record.Host] += cost
+			}
+			budget -= cost
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(run.requestedCosts)) {
+		t.chargeEndpointUpdates(name, run.requestedCosts[name]/costPerOpening)
 	}
 }
 
-// runTurn updates the next endpoints of one incarnation, and returns the part of budget that it has used.
-// SharedReadCounts has, by host, the other registrations that the turns of this scan have read.
-func (t *transaction) runTurn(update *queuedUpdate, budget int, sharedReadCounts map[string]int) (cost int) {
-	record, _ := loadIncarnation(t.records, update.Index)
-	sharedReadCount := sharedReadCounts[record.Host]
+// chargeEndpointUpdates takes openingCount openings from the rate of a host, which may then be in debt.
+func (t *transaction) chargeEndpointUpdates(hostName string, openingCount int) {
+	if openingCount == 0 {
+		return
+	}
+	owner, _ := loadHost(t.records, hostName)
+	interval := time.Minute / time.Duration(max(1, t.loadHostGrant(owner).OperationsPerMinute))
+	owner.Openings = max(owner.Openings, rateBucket(t.seal.Age)) + rateBucket(time.Duration(openingCount)*interval)
+	t.storeHost(owner)
+}
+
+// runTurn updates the endpoints of record from the key first on, and returns the part of budget that it has used.
+func (t *transaction) runTurn(record *registry.Incarnation, first trie.Key, budget int, run *queueRun) (cost int) {
+	sharedReadCount := run.sharedReadCounts[record.Host]
 	if sharedReadCount >= sharedReadsPerScan {
-		t.requeueEndpoints(record, update.First)
-		return deferralCost
+		return t.deferTurn(record, first, run)
 	}
 	var keys, instanceKeys []trie.Key
-	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(update.Index), update.First) {
+	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(record.Index), first) {
 		if keys = append(keys, key); len(keys) > registrationsPerTurn {
 			break
 		}
@@ -108,13 +141,21 @@ func (t *transaction) runTurn(update *queuedUpdate, budget int, sharedReadCounts
 			buffer := t.indexes.prefetchKeys[:prefetchCount]
 			t.records.PrefetchValues(buffer[:copy(buffer, instanceKeys[visitedCount:])])
 		}
+		if run.visitedInstances[instanceKeys[visitedCount]] {
+			cost++
+			continue
+		}
 		value, _ := t.records.Get(instanceKeys[visitedCount])
 		target := decodeInstance(instanceKeys[visitedCount], value)
-		sharedReadCount += len(target.Registrations.listElements()) - 1
+		otherCount := len(target.Registrations.listElements()) - 1
+		if otherCount > 0 && t.rules.VisitsInstancesOncePerBatch {
+			run.visitedInstances[instanceKeys[visitedCount]] = true
+		}
+		sharedReadCount += otherCount
 		cost += t.updateEndpoint(target, owner, record)
 	}
 	if sharedReadCount > 0 {
-		sharedReadCounts[record.Host] = sharedReadCount
+		run.sharedReadCounts[record.Host] = sharedReadCount
 	}
 	t.updatedEndpointCount += visitedCount
 	workcount.Add(workcount.EndpointUpdate, visitedCount)
@@ -127,6 +168,23 @@ func (t *transaction) runTurn(update *queuedUpdate, budget int, sharedReadCounts
 		t.chargeLayoutChanges(owner)
 	}
 	return max(cost+t.rewrittenLeafCount, 1)
+}
+
+// deferTurn moves record to the end of the queue, past the instances that the batch has visited. It returns its cost.
+func (t *transaction) deferTurn(record *registry.Incarnation, first trie.Key, run *queueRun) (cost int) {
+	if !t.rules.VisitsInstancesOncePerBatch {
+		t.requeueEndpoints(record, first)
+		return deferralCost
+	}
+	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(record.Index), first) {
+		if cost == registrationsPerTurn || !run.visitedInstances[makeInstanceKey(decodeRecord[registry.Registration](value).Name)] {
+			t.requeueEndpoints(record, key)
+			return cost + deferralCost
+		}
+		cost++
+	}
+	t.records.Delete(makeQueueKey(record))
+	return cost + deferralCost
 }
 
 // updateEndpoint applies the status and rank of record to target, which it has registered. It returns its

@@ -125,6 +125,46 @@ func TestProcessesThatShareInstancesDelayNoOtherHost(t *testing.T) {
 	h.checkInvariants()
 }
 
+func TestBacklogOfSharedInstancesIsLinearInTheirRegistrations(t *testing.T) {
+	t.Parallel()
+	const processCount, instanceCount = 600, 9
+	h := newServingHarness(t)
+	h.adoptSharedInstances(processCount, instanceCount)
+	h.follower = h.restoreMachine()
+	for range instanceCount {
+		h.execute()
+	}
+	requireEqual(t, "backlog", h.getView().HasQueuedEndpoints(), false)
+	h.checkInvariants()
+}
+
+// The host has the default quotas, and adopts a process with many endpoints in every batch in which it may.
+func TestOneHostCannotKeepTheEndpointQueueBusy(t *testing.T) {
+	t.Parallel()
+	const instanceCount, batchInterval = 1280, 60 * time.Millisecond
+	h := newServingHarness(t)
+	grant := makeGrant("web-*")
+	grant.OperationsPerMinute = 6000
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: grant}))
+	h.startProcess("h1", "other")
+	p := h.startProcess("h1", "agent")
+	p.registerMany(instanceCount)
+	adoptionCount, duration := 0, time.Minute
+	for range duration / batchInterval {
+		h.now += schema.Timestamp(batchInterval.Milliseconds())
+		open := h.makeUnsigned(h.deriveKey("h1"), &schema.OpenIncarnation{Process: "agent", Predecessor: p.id})
+		if outcome := h.machine.Execute(1, h.now, []VerifiedRequest{open}).Outcomes[0]; outcome.Refusal == nil {
+			p.id = schema.IncarnationID(outcome.Index)
+			adoptionCount++
+		}
+	}
+	// The rate applies for the duration, and its burst is that of one more minute.
+	openingCount := int(grant.OperationsPerMinute) * int(1+duration/time.Minute)
+	if limit := openingCount/(instanceCount/costPerOpening) + 1; adoptionCount > limit || adoptionCount < limit/2 {
+		t.Errorf("the host has made %d adoptions, expected %d to %d", adoptionCount, limit/2, limit)
+	}
+}
+
 // adoptSharedInstances has processCount processes of h1 register the same instanceCount instances, and then adopts them all.
 func (h *harness) adoptSharedInstances(processCount, instanceCount int) {
 	key, requests := h.deriveKey("h1"), make([]VerifiedRequest, processCount)

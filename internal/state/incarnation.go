@@ -204,7 +204,7 @@ func (t *transaction) planOpenIncarnation(request *VerifiedRequest, o *schema.Op
 func (t *transaction) chargeOpening(record *host, grant *parsedGrant) *schema.Refusal {
 	rate := max(1, grant.OperationsPerMinute)
 	if wait := record.Openings.takeToken(t.seal.Age, time.Minute/time.Duration(rate), rate); wait > 0 {
-		return refuseQuota(wait, "host %s starts more than the %d processes per minute of group %s", record.Name, rate, record.Group)
+		return refuseQuota(wait, "host %s starts more than the %d processes per minute of group %s, counting the endpoint updates of its adoptions", record.Name, rate, record.Group)
 	}
 	return nil
 }

@@ -20,17 +20,3 @@ func TestKnownBugLeaderSplitsAnOutageIntoSeveralAgeSteps(t *testing.T) {
 		t.Errorf("the log age is %v, so the bug is fixed: invert this test, and remove the known issue", age)
 	}
 }
-
-// The host has the default quotas, and can adopt its processes again before the backlog ends.
-func TestKnownBugOneHostKeepsTheEndpointQueueFromEmptying(t *testing.T) {
-	t.Parallel()
-	const batchesPerMinute = 1020
-	h := newServingHarness(t)
-	h.adoptSharedInstances(600, 9)
-	for range batchesPerMinute {
-		h.executeUnsigned(nil)
-	}
-	if !h.getView().HasQueuedEndpoints() {
-		t.Error("the backlog has ended within a minute, so the bug is fixed: invert this test, and remove the known issue")
-	}
-}

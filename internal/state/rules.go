@@ -156,6 +156,10 @@ type Rules struct {
 	HasExclusiveIssues bool `since:"5"`
 	// The adoption of a host's only live incarnation queues no update of its endpoints.
 	SkipsSoleAdoptionUpdates bool `since:"5"`
+	// The queue of endpoint updates reads the registrations of a shared instance once in a batch.
+	VisitsInstancesOncePerBatch bool `since:"5"`
+	// The updates that follow a host's adoptions count toward its rate of openings.
+	ChargesEndpointUpdates bool `since:"5"`
 
 	// State version 5: services and their hosts.
 

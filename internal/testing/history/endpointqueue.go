@@ -26,21 +26,22 @@ func computeLeaseOrder(name instanceName) []byte {
 
 // updateQueuedEndpoints spends the budget of the slot whose seal is at sealIndex.
 func (m *nameModel) updateQueuedEndpoints(sealIndex int64) {
-	counts := map[string]*statusCounts{}
+	counts, visited := map[string]*statusCounts{}, map[*lease]bool{}
 	for budget := endpointBudget; budget > 0 && len(m.queue) > 0; {
 		owners := slices.SortedFunc(maps.Keys(m.queue), func(a, b *incarnation) int {
 			return cmp.Or(cmp.Compare(m.queue[a].position, m.queue[b].position), cmp.Compare(a.index, b.index))
 		})
 		for _, owner := range owners[:min(len(owners), turnsPerScan)] {
 			if budget > 0 {
-				budget -= m.runTurn(owner, budget, sealIndex, counts)
+				budget -= m.runTurn(owner, budget, sealIndex, counts, visited)
 			}
 		}
 	}
 }
 
-// runTurn updates the next endpoints of owner, and returns the part of budget that it has used.
-func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, counts map[string]*statusCounts) (cost int) {
+// runTurn updates the next endpoints of owner, and returns the part of budget that it has used. Visited has the shared
+// leases that the slot has updated.
+func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, counts map[string]*statusCounts, visited map[*lease]bool) (cost int) {
 	leases := slices.DeleteFunc(slices.Collect(maps.Keys(owner.leases)), func(l *lease) bool { return bytes.Compare(l.order, m.queue[owner].first) < 0 })
 	slices.SortFunc(leases, func(a, b *lease) int { return bytes.Compare(a.order, b.order) })
 	delete(m.queue, owner)
@@ -49,6 +50,11 @@ func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, cou
 			m.queue[owner] = queuedUpdate{sealIndex, l.order}
 			break
 		}
+		if visited[l] {
+			cost++
+			continue
+		}
+		visited[l] = len(l.registrations) > 1 && m.slotStateVersion >= 5
 		cost += len(l.registrations)
 		wasDown := l.isDown()
 		if cost += m.updateEndpoint(l, counts); l.address != "" && l.isDown() != wasDown {

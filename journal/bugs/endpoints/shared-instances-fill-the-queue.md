@@ -16,6 +16,17 @@ A host whose processes share no instance is not affected.
 | Charge the cost to the host's openings | The first 1,024 precede the charge, and marks need no request. |
 | Limit the registrations of an instance | It would refuse short programs that share an instance. |
 
-**What remains.** Such a host can keep the queue from ever being empty, and every batch then uses its budget.
-
 **Test.** `TestProcessesThatShareInstancesDelayNoOtherHost` in `internal/state` failed before.
+
+## The queue never emptied
+
+That fix left such a host able to use the budget of every batch. State version 5 ends it with two rules.
+
+- A visit selects among all registrations of its instance, so a second one in the same batch changes nothing. It is now skipped, and the backlog of 600 processes with nine instances
+  ends in 7 batches. At first only the turns within the host's 256 reads skipped, and that took 1,296.
+- That alone was not enough: one process with many endpoints can be adopted in every batch. So the turns of live incarnations are charged to the host's openings, one for each 64 of their cost.
+  The default rate then buys 6,400 a second, of about 90,000 that 17 batches have. A host that returns from a mark with 100,000 endpoints uses 4,700 of its burst of 6,000.
+
+The expected-failure test of this was wrong: it ran its batches with an empty list of requests, which executed none. So it would have passed after any fix.
+
+**Tests.** `TestBacklogOfSharedInstancesIsLinearInTheirRegistrations` and `TestOneHostCannotKeepTheEndpointQueueBusy` in `internal/state`.
