@@ -45,3 +45,7 @@ The five correct members suffice for the acknowledgements, as they do for the si
 
 **Cost.** A `Register`, a `Deregister` and a revocation take one more round trip between replicas and two syncs. Each replica verifies and writes at most one head for each batch
 that holds one. No certificate waits for any of this. So the address in a certificate's request has only the broadcast, and the checkpoint in its receipt.
+
+In the simulator, with sites 70 ms apart, one registration through a relay took 160 to 165 ms before, and 235 to 245 ms with the storage. A backlog of 2,560 took 2.2 s and 2.8 s, because a
+relay's window for one host is bounded. That made the host dial replicas, and failed `sim.RelayServesAQuietHostDuringAnothersBacklog`. The head of such a request is now signed early, as
+that of a certificate is, which gives 230 to 235 ms and 2.4 s.

@@ -114,6 +114,7 @@ func (f *Frontend) moveToWindow(s *submission) {
 // ObserveProposal stops resending the requests of batch, and starts their signatures unless they are a backlog.
 func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 	var positions []int
+	needsHead := false
 	now := f.Scheduler.Now()
 	for position, digest := range batch.Digests {
 		if s := f.window[digest]; s != nil && s.slot == 0 {
@@ -121,13 +122,14 @@ func (f *Frontend) ObserveProposal(batch *ordering.Batch) {
 			if !s.IsControl() && !s.executed && s.isCertificate() && !s.usesRSA() {
 				positions = append(positions, position)
 			}
+			needsHead = needsHead || !s.IsControl() && !s.executed && s.requiresPublication()
 		}
 	}
 	// An early session uses the interactive lane, which costs several times as much as that of a backlog.
 	if len(positions) > 0 && !f.isLoadLight() {
 		positions = slices.DeleteFunc(positions, func(position int) bool { return f.window[batch.Digests[position]].selectLane() == issuer.BulkLane })
 	}
-	if len(positions) > 0 {
+	if len(positions) > 0 || needsHead {
 		f.signEarly(batch, positions)
 	}
 }

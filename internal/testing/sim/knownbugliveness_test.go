@@ -8,6 +8,18 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+// The successor's heartbeats keep the whole incarnation live, and it cannot remove the endpoint without an adoption.
+// See journal/bugs/endpoints/successor-keeps-removed-endpoint.md.
+func TestKnownBugSuccessorThatCannotAdoptKeepsARemovedEndpoint(t *testing.T) {
+	cluster, agents := bootAgents(t, schema.LatestStateVersion, 2)
+	agents[0].Crash()
+	agents[0].StartProcess("agent", nil).DropsReply = dropListingsAfter(0)
+	require(t, cluster.RunFor(time.Minute))
+	if _, isListed := listMembers(cluster)[agents[0].Name]; !isListed {
+		t.Errorf("%s has left its service within a minute, so the bug is fixed: invert this test, and remove the known issue", agents[0].Name)
+	}
+}
+
 // Its three peers have a quorum, and could supply the votes and signature shares of the others.
 func TestKnownBugReplicaThatReachesFourMembersIssuesNoCertificate(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
