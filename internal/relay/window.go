@@ -11,9 +11,9 @@ import (
 // frame, are verified once, and are answered in one frame. See journal/signed-groups.md.
 const maxJobsPerTurn = 16
 
-// An account may run initialAccountLimit jobs, and one more for each that has succeeded. So requests that the replicas
+// An account may run initialAccountLimit jobs, and limitStep more for each that has succeeded, as at a replica. So requests that the replicas
 // refuse, and therefore serve slowly, cannot fill the relay's share of the nearest replica.
-const initialAccountLimit = 2 * maxJobsPerTurn
+const initialAccountLimit, limitStep = 2 * maxJobsPerTurn, 2
 
 // A fairWindow bounds the jobs that run at one time. Accounts take turns, and one may run as many jobs as the window
 // has free, so a host whose jobs never end leaves room for the others. The caller bounds the queued jobs.
@@ -112,7 +112,7 @@ func (w *fairWindow[T]) setTurn(account *windowAccount, turns *list.List) {
 // recordOutcome precedes the removal of a running job.
 func (j *job[T]) recordOutcome(hasSucceeded bool) {
 	if hasSucceeded {
-		j.account.limit++
+		j.account.limit += limitStep
 	} else {
 		j.account.limit = max(j.account.limit/2, initialAccountLimit)
 	}
