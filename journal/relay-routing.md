@@ -150,8 +150,8 @@ The host then offers it no copy for as long as its backlog takes, up to 10 s.
 
 A relay sends each request to f+1 replicas: those of its datacenter, and then remote ones. All relays of a datacenter choose the same, since each replica with a copy has the certificate signed.
 
-A relay has up to 2,560 requests at the replicas, and submits them as a [busy host](../docs/protocol.md) does. The others wait in a queue for each host. Hosts take
-turns, and one may have 32 requests at the replicas, and one more for each that commits, up to the capacity that is still free. A removal or an opening of an incarnation goes first if it is its host's only request. A request is dropped when its host cancels it or disconnects, unless it is a removal. An opening is dropped too, so that the next one goes first again.
+A relay has 2,560 requests at the replicas, or [up to three times as many](signed-groups.md), and submits them as a [busy host](../docs/protocol.md) does. The others wait in a queue for each host. Hosts take
+turns, and one may have 32 requests at the replicas, and two more for each that commits, up to the capacity that is still free. A removal or an opening of an incarnation goes first if it is its host's only request. A request is dropped when its host cancels it or disconnects, unless it is a removal. An opening is dropped too, so that the next one goes first again.
 A request that the replicas refuse as unavailable is repeated about once a second, and delays no other.
 The relay verifies each reply first, so that a lying replica cannot make hosts leave it.
 

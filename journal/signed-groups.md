@@ -57,3 +57,9 @@ In the simulator, with r3 at half speed, 45,000 requests took 6.53 s before and 
 | With them | 11.4, 11.5, 11.2 | 31.6, 30.5, 30.6 | 28.7, 27.7, 27.7 |
 
 The first issuance, which the generator's window bounds, took 26.3, 19.3 and 17.8 s without them, and 21.6, 20.4 and 20.2 s with them.
+
+## Later changes
+
+- **A dense host behind a relay** had 512 requests there, and its share of the relay's window doubled in each round trip. Its 2,560 registrations took 2.9 s with sites 70 ms apart. Its bound now follows the results too, and the share triples.
+- **A relay avoided a correct replica for 30 to 45 s** if a late copy won against that replica's backlog. One simulated burst on healthy replicas had 13 such demotions. A datacenter's relays then chose different replicas, and each certificate was signed 4.5 times in place of 3.
+  A replica that has served any request meanwhile is now avoided for 2 to 3 s. Its requests still move at once. A liar that serves a few therefore gets up to 512 of a loaded relay's requests again sooner.

@@ -182,7 +182,7 @@ func (a *Attempt[K]) recordResult() {
 	if call.IsRedundant {
 		r.resultCount, r.resultAt, r.lastServedNumber = r.resultCount+1, now, max(r.lastServedNumber, a.number)
 	}
-	if call.IsRedundant && call.IsProxied {
+	if call.IsRedundant && (call.IsProxied || caller.config.SilenceTimeout > 0) {
 		r.capacity.AddResult(now)
 	}
 	slower := slices.DeleteFunc(slices.Clone(call.attempts), func(other *Attempt[K]) bool { return !other.isSlowerThan(now - a.startedAt) })
@@ -211,17 +211,26 @@ func (a *Attempt[K]) abandonUnlessDraining() {
 	caller, r, heldCount := a.call.caller, a.replica, len(a.replica.attempts)
 	switch {
 	case !a.isAcknowledged || heldCount == 0:
-		caller.abandonReplica(r, ErrNoResult)
+		caller.abandonReplica(r, ErrNoResult, faultPenalty)
 	case !r.isOnProbation:
 		r.isOnProbation = true
 		caller.config.Scheduler.After(minTimeout, func() {
 			if r.isOnProbation = false; slownessFactor*a.countLaterResults() < min(heldCount, len(r.attempts)+1) {
 				substitute := caller.substitute
-				caller.abandonReplica(r, ErrNoResult)
+				caller.abandonReplica(r, ErrNoResult, a.getSlownessPenalty())
 				caller.substitute = substitute
 			}
 		})
 	}
+}
+
+// getSlownessPenalty is short for a replica that has served some of a relay's backlog. Correct replicas do so at unequal
+// rates, and a relay that avoids one sends its copies to other replicas than its datacenter's further relays do.
+func (a *Attempt[K]) getSlownessPenalty() time.Duration {
+	if a.call.IsProxied && a.countLaterResults() > 0 {
+		return maxRetryDelay
+	}
+	return faultPenalty
 }
 
 // countLaterResults returns how many other calls the replica has served since the attempt started.

@@ -49,3 +49,28 @@ func TestProxiedBacklogFollowsEachReplicasRate(t *testing.T) {
 		f.expectEqual("pending attempt count of a slow replica", len(slow.pending), calling.MaxAttemptsPerReplica)
 	}
 }
+
+func TestRelayReturnsSoonOnlyToAReplicaThatHasServedSomeOfItsBacklog(t *testing.T) {
+	for _, hasServed := range []bool{false, true} {
+		f := newConnectedFixture(t)
+		setBehaviour(f.replicas, serveUnderLoad(time.Second))
+		slow := f.replicas[0]
+		slow.behaviour = discardAttempt
+		if hasServed {
+			slow.behaviour = serveEvery(100 * time.Millisecond)
+		}
+		for range 200 {
+			f.startCall(&calling.Call[*replica]{IsRedundant: true, IsProxied: true})
+		}
+		f.RunFor(time.Second)
+		setBehaviour(f.replicas[1:], serveAfter(commitLatency))
+		for f.resultCount < 200 && f.Now() < time.Minute {
+			f.RunFor(roundTrip)
+		}
+		f.expectEqual("the slow replica's rank after the backlog", f.getRank(slow), len(f.replicas)-1)
+		f.RunFor(4 * time.Second)
+		if isRestored := f.getRank(slow) == 0; isRestored != hasServed {
+			t.Errorf("the replica has rank %d with hasServed %t, expected rank 0 only if that is true", f.getRank(slow), hasServed)
+		}
+	}
+}

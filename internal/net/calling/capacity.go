@@ -2,7 +2,7 @@ package calling
 
 import "time"
 
-// A relay may have as many requests at a replica as that has served in the last capacityPeriod, between MaxAttemptsPerReplica and
+// A relay may have as many requests at a replica, and a host at a relay, as that has served in the last capacityPeriod, between MaxAttemptsPerReplica and
 // maxCapacityFactor times as many. By Little's law the limit grows while a request takes less than capacityPeriod. So the fast
 // replicas get more of a backlog, and the last relays with a backlog keep the replicas busy. See journal/signed-groups.md.
 const (

@@ -81,7 +81,7 @@ type replicaState[K comparable] struct {
 	lastDialNumber uint64
 
 	attempts []*Attempt[K]
-	// capacity counts the results of proxied requests. A host's own backlog is better spread over the replicas.
+	// capacity counts the results of requests that pass through a relay. A direct backlog is better spread over the replicas.
 	capacity Capacity
 	// window bounds unacknowledgedCount. It grows as in TCP's slow start, and a failure resets it to 1,
 	// so that one attempt tests a replica for all the calls. The copies of redundant calls are also bounded by
@@ -238,7 +238,7 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 	var next retryState
 	switch {
 	case errors.Is(err, ErrInvalidReply):
-		c.abandonReplica(r, err)
+		c.abandonReplica(r, err, faultPenalty)
 	case refusal != nil && isOptional:
 		if c.config.SilenceTimeout > 0 {
 			delay = min(max(refusal.RetryAfter, delay), maxRelayDeclineDelay)
@@ -289,9 +289,9 @@ func (c *Caller[K]) penalizeReplica(r *replicaState[K], err error, penalty time.
 	r.penaltyEnd = max(r.penaltyEnd, now+c.drawDoubledDelay(penalty, r.penaltyCount))
 }
 
-// abandonReplica penalizes r as faulty, and moves its calls to other replicas.
-func (c *Caller[K]) abandonReplica(r *replicaState[K], err error) {
-	c.penalizeReplica(r, err, faultPenalty)
+// abandonReplica penalizes r, and moves its calls to other replicas.
+func (c *Caller[K]) abandonReplica(r *replicaState[K], err error, penalty time.Duration) {
+	c.penalizeReplica(r, err, penalty)
 	r.isSuspect, r.readBackoff.isSuspect, r.window = true, true, 1
 	for _, attempt := range slices.Clone(r.attempts) {
 		attempt.cancelAttempt()
