@@ -63,7 +63,7 @@ func TestRelayReturnsSoonOnlyToAReplicaThatHasServedSomeOfItsBacklog(t *testing.
 			f.startCall(&calling.Call[*replica]{IsRedundant: true, IsProxied: true})
 		}
 		f.RunFor(time.Second)
-		setBehaviour(f.replicas[1:], serveAfter(commitLatency))
+		setBehaviour(f.replicas[1:], serveEvery(2*time.Millisecond))
 		for f.resultCount < 200 && f.Now() < time.Minute {
 			f.RunFor(roundTrip)
 		}
