@@ -21,7 +21,8 @@ Every member broadcasts a cosignature for each slot. That measures how long afte
 | A member is stalled if its cosignatures are that late, or if it has answered neither an overdue session nor a later one | The first finds a paused member, and the second one that only withholds shares |
 | Each session that awaits a stalled member gets a competitor without any, even before its targets exist | That competitor is an early session too, and often in time |
 | The timeout grows to the full hedge timeout as the upper half of the credit is spent | False alarms settle at the budget of an eighth, and leave credit for a fault |
-| Lateness is the delay that a member has caused. It counts fully only from the member's own cosignature of the targets, and otherwise an eighth. | A pause delays both messages, so a correct member on a noisy machine stays ahead of one that delays its shares |
+| Lateness is the delay that a member has caused. It counts from the member's own cosignature of the targets. | A pause delays both messages, so a correct member on a noisy machine stays ahead of one that delays its shares |
+| Late cosignatures have a sum of their own, for signers and others alike. Either sum counts only beyond twice the most in the best signer set. The rest of the rank is the usual lag. | Members that pause alike are chosen by distance, and one that pauses more is not probed with requests |
 
 The sizes are unverified. A liar's claim affects only whether that liar is chosen, and for how long it is awaited, which is never longer than before. No message or signed byte changes.
 
@@ -49,8 +50,22 @@ So the price is up to an eighth more signatures on noisy machines. On quiet ones
 In the whole simulator (`worstcase -short -round-trip 70ms -rate 1550 -change-rate 1000 -relays 6`, two leaders paused, one seed), the requests that arrived in the 100 ms around the fault
 had a median of 165 ms from execution to signature and of 320 ms in all. They now have 71 and 212.
 
+The tables above precede the last rule: a pause then counted only in a member's sessions, for an eighth of its delay. These are the p50 and p99 outside the leader's site without that rule, and with it:
+
+| Case | Without | With |
+|---|---|---|
+| Noise, no fault | 37; 116 | 23; 109 |
+| A third of the noise, no fault | 36; 81 | 35; 77 |
+| No noise; two members delay all their messages for 100 ms in each second | 35; 69 | 35; 37 |
+| Noise, and the same two | 39; 128 | 38; 145 |
+| Noise, and two whose shares are 100 ms late | 40; 166 | 40; 165 |
+
+So liars gain up to 17 ms at p99 on noisy machines, where they may now pause twice as much as a correct member. With little noise, one long pause still displaces a near member for a minute.
+
 ## What failed
 
 - **Repetition alone** (middle column) ran out of credit in the leader's site, whose signers normally answer after 62 to 70 ms. A quarter of the sessions were repeated, and after the fault some waited 4 s for their expiry.
   Hence the growing timeout, the quarter of the credit that predictions may not spend, and the last rank for a member that has lagged for a whole hedge timeout.
 - **Lateness as four times the delay beyond the timeout** did not separate liars from noise. With shares 100 ms late, the median in the leader's site was 103 ms, against 77 before. Counting from the cosignature gives 69.
+- **The tolerance with pauses counted only in sessions** let the two that delay all messages return after each decay: p99 was 86 ms without noise.
+- **Pauses beyond the usual lag.** A liar could raise that in small steps, and delay half of the sessions by a timeout for nothing. I found that by reading. Pauses now count from the recent minimum, for each batch.

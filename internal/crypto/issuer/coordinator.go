@@ -195,6 +195,7 @@ func (c *coordinator) switchSharing() {
 			}
 			state := &peerLane{peer: c.getPeer(member.ID)}
 			state.latency.halfLife, state.penalty.halfLife, state.lateness.halfLife = estimateHalfLife, estimateHalfLife, latenessHalfLife
+			state.shareDelay.halfLife = estimateHalfLife
 			if index := slices.IndexFunc(previous, func(p *peerLane) bool { return p.id == member.ID }); index >= 0 {
 				state = previous[index]
 				state.pool.reset()
@@ -208,7 +209,7 @@ func (c *coordinator) switchSharing() {
 
 func (c *coordinator) getPeer(id schema.MemberID) *peer {
 	if c.peers[id] == nil {
-		c.peers[id] = &peer{id: id, usualLag: peakEstimate{halfLife: latenessHalfLife}}
+		c.peers[id] = &peer{id: id, usualLag: peakEstimate{halfLife: latenessHalfLife}, pauses: peakEstimate{halfLife: latenessHalfLife}}
 	}
 	return c.peers[id]
 }

@@ -150,7 +150,7 @@ func (l *coordinatorLane) startBatch(now time.Duration) int {
 	if count == 0 {
 		return 0
 	}
-	signers := l.selectSigners(now, min(count, l.poolSize/2), func(*peerLane) bool { return false })
+	signers := l.selectSigners(now, min(count, l.poolSize/2), false, func(*peerLane) bool { return false })
 	if signers == nil {
 		return 0
 	}
@@ -193,7 +193,7 @@ func (l *coordinatorLane) retryBatch(now time.Duration, b *batch) {
 		return
 	}
 	// A competitor with a stalled signer would only add work.
-	signers := l.selectSigners(now, len(b.tasks), func(member *peerLane) bool {
+	signers := l.selectSigners(now, len(b.tasks), !l.config.IsAvailable(b.tasks[0].target), func(member *peerLane) bool {
 		return member.isStalled && !isPresumedLost ||
 			slices.ContainsFunc(member.unanswered, func(s *session) bool { return s.batch == b && l.isOverdue(now, s, member) })
 	})

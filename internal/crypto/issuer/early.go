@@ -27,7 +27,7 @@ func (i *Issuer) startEarlySession(targets []Target) {
 		return
 	}
 	now := i.config.Scheduler.Now()
-	signers := lane.selectSigners(now, len(targets), func(*peerLane) bool { return false })
+	signers := lane.selectSigners(now, len(targets), true, func(*peerLane) bool { return false })
 	if signers == nil {
 		lane.growPools(len(targets))
 		lane.scheduleDispatch()

@@ -15,6 +15,8 @@ const (
 	estimateHalfLife = 2 * time.Second
 	// latenessHalfLife is longer, because at a light load a probe gains nothing.
 	latenessHalfLife = time.Minute
+	// toleranceFactor is how many times the delays of a correct member another may cause before it loses its rank.
+	toleranceFactor = 2
 	// refusalPenalty is the latency that a refusal counts as when signers are ranked.
 	refusalPenalty = 500 * time.Millisecond
 	// penaltyResetInterval is how often a reconnection, which may be a restart, clears the estimates.
@@ -37,9 +39,11 @@ type peer struct {
 	distrustedUntil  time.Duration
 	nextPenaltyReset time.Duration
 	minRoundTrip     time.Duration // zero if unknown
-	// usualLag is how long after this replica the member reports an entry.
-	usualLag     peakEstimate
-	executedSize int64 // of its log, as last reported
+	// usualLag is how long after this replica the member reports an entry. MinLag is the recent minimum of that,
+	// and pauses sums the delays beyond it and a margin.
+	minLag           time.Duration
+	usualLag, pauses peakEstimate
+	executedSize     int64 // of its log, as last reported
 }
 
 // A peerLane is a coordinator's state for one lane to one member of the active sharing.
@@ -49,6 +53,8 @@ type peerLane struct {
 
 	latency peakEstimate // of responses with shares
 	penalty peakEstimate // for refusals and timeouts, which say nothing about how long shares take
+	// shareDelay is how long after the member's report of their targets the shares of an early session arrive.
+	shareDelay peakEstimate
 	// lateness sums the delays beyond the timeout that the member has caused at a light load. A liar is chosen
 	// only while its sum is below that of a correct member, which bounds the requests that it can delay.
 	lateness peakEstimate
@@ -83,20 +89,25 @@ func (e *peakEstimate) record(now, sample time.Duration) {
 	e.value, e.sampledAt = max(sample, (3*e.get(now)+sample)/4), now
 }
 
-// estimateLatency returns the recent response time, or the age of an unanswered session if greater.
-func (p *peerLane) estimateLatency(now time.Duration) time.Duration {
+// estimateLatency returns the recent response time, or the age of an unanswered session if greater. For an early
+// session the member's reports keep that current while it is no signer, so a pause is soon forgotten and a distance is not.
+func (p *peerLane) estimateLatency(now time.Duration, isEarly bool) time.Duration {
+	latency := p.latency.get(now)
+	if isEarly && p.executedSize > 0 {
+		latency = p.usualLag.get(now) + p.shareDelay.get(now)
+	}
 	for _, s := range p.unanswered {
 		if !s.awaitsTargets {
-			return max(p.latency.get(now), now-s.startedAt)
+			return max(latency, now-s.startedAt)
 		}
 	}
-	return p.latency.get(now)
+	return latency
 }
 
 // estimateCost ranks the member for a session of targetCount targets. Lower is better.
-func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int) time.Duration {
+func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int, isEarly bool) time.Duration {
 	shortage := p.pool.measureShortage(now, targetCount)
-	cost := max(p.estimateLatency(now), p.penalty.get(now)) + time.Duration(p.unansweredTargets)*targetLatency + shortage
+	cost := max(p.estimateLatency(now, isEarly), p.penalty.get(now)) + time.Duration(p.unansweredTargets)*targetLatency + shortage
 	if p.isStalled {
 		cost += stallCost
 	}
@@ -112,11 +123,15 @@ func (p *peerLane) estimateCost(now, hedgeTimeout time.Duration, targetCount int
 // selectSigners returns the cheapest threshold of members for targetCount targets, in ascending
 // order and without those that isExcluded reports. It returns nil if there are too few, or if one
 // of them lacks commitments: the members with commitments to spare are those that were avoided.
-func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isExcluded func(*peerLane) bool) []*peerLane {
+func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEarly bool, isExcluded func(*peerLane) bool) []*peerLane {
 	type candidate struct {
 		*peerLane
 		cost time.Duration
 	}
+	toleratedLateness := l.computeTolerance(func(member *peerLane) time.Duration { return member.lateness.get(now) })
+	toleratedPauses := l.computeTolerance(func(member *peerLane) time.Duration { return member.pauses.get(now) })
+	// A few pauses fall between a report and the shares.
+	toleratedLateness = max(toleratedLateness, toleratedPauses/4)
 	candidates := make([]candidate, 0, len(l.members))
 	for i := range l.members {
 		// Each coordinator breaks ties in its own order, or all would load the same members first.
@@ -125,9 +140,9 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 			// The coordinator computes the group commitment anyway, so its own share is almost free.
 			candidates = append(candidates, candidate{member, math.MinInt64})
 		case !isExcluded(member):
-			cost := member.estimateCost(now, l.hedgeTimeout, targetCount)
+			cost := member.estimateCost(now, l.hedgeTimeout, targetCount, isEarly)
 			if !l.isBusy() { // a backlog needs every member's processors
-				cost += member.lateness.get(now)
+				cost += max(member.lateness.get(now)-toleratedLateness, 0) + max(member.pauses.get(now)-toleratedPauses, 0)
 			}
 			candidates = append(candidates, candidate{member, cost})
 		}
@@ -148,6 +163,17 @@ func (l *coordinatorLane) selectSigners(now time.Duration, targetCount int, isEx
 	return signers
 }
 
+// computeTolerance returns how much of a sum of delays does not count against a member: a multiple of the most in the best
+// signer set, which faulty members cannot raise. On noisy machines all have some, and its differences would outweigh any distance.
+func (l *coordinatorLane) computeTolerance(getSum func(*peerLane) time.Duration) time.Duration {
+	sums := make([]time.Duration, len(l.members))
+	for i, member := range l.members {
+		sums[i] = getSum(member)
+	}
+	slices.Sort(sums)
+	return toleranceFactor * sums[min(int(l.sharing.group.Threshold), len(sums))-1]
+}
+
 // computeHedgeTimeouts derives the timeouts from the slowest member of the fastest signer set. The
 // correct members form a set, so faulty members cannot raise them. Overload raises timeout. An early
 // session takes half a round trip, or a whole one if its coordinator executes a message delay before the signers.
@@ -163,7 +189,7 @@ func (l *coordinatorLane) computeHedgeTimeouts(now time.Duration) (timeout, earl
 		latencies[i] = max(member.latency.get(now), roundTrips[i])
 		// Silence suggests overload if the member has a backlog, and otherwise a lost message.
 		if member.unansweredTargets >= smallBatchSize {
-			latencies[i] = max(latencies[i], member.estimateLatency(now))
+			latencies[i] = max(latencies[i], member.estimateLatency(now, false))
 		}
 	}
 	slices.Sort(latencies)

@@ -202,6 +202,9 @@ func (l *coordinatorLane) recordResponse(s *session, member *peerLane) {
 		latency = 0
 	}
 	member.latency.record(now, latency)
+	if reportedAt := s.reportTimes[slices.Index(s.signers, member)]; s.isEarly && reportedAt > 0 {
+		member.shareDelay.record(now, max(now-max(reportedAt, s.sentAt+l.roundTrip), 0))
+	}
 	member.lastAnsweredNumber = max(member.lastAnsweredNumber, s.number)
 	l.recordLateness(now, s, member)
 	l.removeUnanswered(s, member)

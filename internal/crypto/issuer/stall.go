@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -10,12 +11,14 @@ import (
 // A coordinator starts a session for each slot, so about ten include a member at the moment when that fails.
 // The first sign of the failure starts a competitor for all of them. See journal/stalled-signers.md.
 
-// stallCost is what a stall adds to the cost of a member. It is about the lateness of a correct member on a
-// noisy machine, and a member that keeps withholding its shares soon has more.
-const stallCost = time.Second
-
-// pauseDivisor discounts the lateness of a member whose whole machine was late.
-const pauseDivisor = 8
+const (
+	// stallCost is what a stall adds to the cost of a member. One that keeps withholding its shares soon has more lateness.
+	stallCost = time.Second
+	// pauseDivisor keeps the pauses of a correct member on a noisy machine below the largest value of an estimate.
+	pauseDivisor = 8
+	// A member's minLag follows a lasting increase of its lag by one part in minLagGrowthDivisor of the elapsed time.
+	minLagGrowthDivisor = 100
+)
 
 // A progressRecord says that this replica's log has had size entries since time.
 type progressRecord struct {
@@ -28,15 +31,7 @@ type progressRecord struct {
 func (i *Issuer) ObserveProgress(member schema.MemberID, size int64) {
 	c, now := i.coordinator, i.config.Scheduler.Now()
 	if member != i.config.Self {
-		reporter := c.getPeer(member)
-		reporter.usualLag.record(now, c.measureLag(now, reporter))
-		reporter.executedSize = size
-		for _, s := range c.lanes[InteractiveLane].listUnanswered(member) {
-			position := slices.IndexFunc(s.signers, func(signer *peerLane) bool { return signer.id == member })
-			if s.reportTimes[position] == 0 && size >= s.requiredSize {
-				s.reportTimes[position] = now
-			}
-		}
+		c.lanes[InteractiveLane].recordReport(now, c.getPeer(member), size)
 		return
 	}
 	// One expired record remains, for the members that are further behind.
@@ -46,25 +41,55 @@ func (i *Issuer) ObserveProgress(member schema.MemberID, size int64) {
 	c.ownProgress = append(c.ownProgress, progressRecord{size, now})
 }
 
-func (l *coordinatorLane) listUnanswered(id schema.MemberID) []*session {
-	if member := l.findMember(id); member != nil {
-		return member.unanswered
+func (l *coordinatorLane) recordReport(now time.Duration, reporter *peer, size int64) {
+	lag := l.measureLag(now, reporter)
+	if reporter.executedSize == 0 {
+		reporter.minLag = lag
+	} else {
+		l.chargePause(now, reporter, size)
 	}
-	return nil
+	reporter.minLag = min(lag, reporter.minLag+(now-reporter.usualLag.sampledAt)/minLagGrowthDivisor)
+	reporter.usualLag.record(now, lag)
+	reporter.executedSize = size
+	member := l.findMember(reporter.id)
+	if member == nil {
+		return
+	}
+	for _, s := range member.unanswered {
+		if position := slices.Index(s.signers, member); s.reportTimes[position] == 0 && size >= s.requiredSize {
+			s.reportTimes[position] = now
+		}
+	}
+}
+
+// chargePause adds the delay of each batch up to size that reporter had not reported. It counts from minLag, since
+// a liar could raise usualLag in small steps.
+func (l *coordinatorLane) chargePause(now time.Duration, reporter *peer, size int64) {
+	var sum time.Duration
+	for _, record := range l.listUnreported(reporter) {
+		delay := now - record.time - reporter.minLag - l.getMargin()
+		if record.size > size || delay <= 0 {
+			break
+		}
+		sum += min(delay, l.hedgeTimeout)
+	}
+	if sum > 0 {
+		reporter.pauses.record(now, reporter.pauses.get(now)+sum/pauseDivisor)
+	}
+}
+
+// listUnreported returns the end of ownProgress that exceeds the size which member has reported.
+func (c *coordinator) listUnreported(member *peer) []progressRecord {
+	index := sort.Search(len(c.ownProgress), func(i int) bool { return c.ownProgress[i].size > member.executedSize })
+	return c.ownProgress[index:]
 }
 
 // measureLag returns for how long this replica has had entries that member has not reported, or 0.
 func (c *coordinator) measureLag(now time.Duration, member *peer) time.Duration {
-	index, _ := slices.BinarySearchFunc(c.ownProgress, member.executedSize, func(record progressRecord, size int64) int {
-		if record.size <= size {
-			return -1
-		}
-		return 1
-	})
-	if index == len(c.ownProgress) {
-		return 0
+	if unreported := c.listUnreported(member); len(unreported) > 0 {
+		return now - unreported[0].time
 	}
-	return now - c.ownProgress[index].time
+	return 0
 }
 
 // getEarlyTimeout returns how long after this replica member may report or sign an entry. False alarms spend the upper half
@@ -127,17 +152,17 @@ func (l *coordinatorLane) needsCompetitor(now time.Duration, s *session) bool {
 	})
 }
 
-// recordLateness charges member for the time by which it has kept the batch of s waiting. A pause of its machine delays its
-// report of the targets too, and counts for less than a response that is late although the report was not.
+// recordLateness charges member for the time by which it has kept the batch of s waiting. In an early
+// session that counts from its report of the targets, since recordReport charges for a late report.
 func (l *coordinatorLane) recordLateness(now time.Duration, s *session, member *peerLane) {
 	if s.awaitsTargets || s.failed || s.batch.isSigned || l.isBusy() {
 		return
 	}
 	delay := l.measureDelay(now, s, member)
 	if s.isEarly && member.executedSize > 0 {
-		delay /= pauseDivisor
+		delay = 0
 		if reportedAt := s.reportTimes[slices.Index(s.signers, member)]; reportedAt > 0 {
-			delay = max(delay, now-max(reportedAt, s.sentAt+l.roundTrip)-l.getMargin())
+			delay = now - max(reportedAt, s.sentAt+l.roundTrip) - l.getMargin()
 		}
 	}
 	if delay > 0 {

@@ -14,6 +14,8 @@ type slotLoad struct {
 	// isPaused stops the two members, and shareDelay only applies to their shares.
 	isPaused   bool
 	shareDelay time.Duration
+	// executionDelays has what a pause adds to the execution of the next slots.
+	executionDelays map[schema.MemberID]time.Duration
 }
 
 const (
@@ -48,7 +50,7 @@ func (l *slotLoad) runSlots(slotCount int) {
 		targets := l.createTargets(1)
 		l.nodes[2].SignEarly(targets)
 		for _, id := range allMembers {
-			delay := executionDelay
+			delay := executionDelay + l.executionDelays[id]
 			if id%3 == 1 { // The leader's site executes first.
 				delay -= oneWayDelay
 			}
@@ -66,12 +68,25 @@ func (l *slotLoad) executeSlot(id schema.MemberID, targets []Target) {
 	if id%3 == 2 {
 		reportDelay = 0
 	}
+	size = max(size, l.nodes[id].availableBelow)
 	l.nodes[id].availableBelow = size
 	l.clock.After(reportDelay, func() { l.nodes[2].ObserveProgress(id, size) })
 	l.nodes[id].ResumeTargets()
 	if id == 2 {
 		l.signTargets(2, InteractiveLane, targets...)
 	}
+}
+
+// pauseMembers keeps members from executing for slotCount slots.
+func (l *slotLoad) pauseMembers(slotCount int, members ...schema.MemberID) {
+	l.executionDelays = map[schema.MemberID]time.Duration{}
+	for remainingCount := slotCount; remainingCount > 0; remainingCount-- {
+		for _, id := range members {
+			l.executionDelays[id] = time.Duration(remainingCount) * slotInterval
+		}
+		l.runSlots(1)
+	}
+	l.executionDelays = nil
 }
 
 func (l *slotLoad) countSlowerThan(limit time.Duration) int {
@@ -140,5 +155,56 @@ func TestFalseAlarmsLeaveCreditForAFault(t *testing.T) {
 	lane.hedgeCredit = lane.getMaxHedgeCredit() / 2
 	if timeout := lane.getEarlyTimeout(l.clock.Now(), member); shortest >= lane.earlyHedgeTimeout || timeout != lane.hedgeTimeout {
 		t.Errorf("the timeout is %v with all credit and %v with half, expected less than %v, and %v", shortest, timeout, lane.earlyHedgeTimeout, lane.hedgeTimeout)
+	}
+}
+
+// No report is later than the previous one by more than the margin.
+func TestSignerThatRaisesItsLagInSmallStepsIsAvoided(t *testing.T) {
+	l := newSlotLoad(t)
+	runCycles := func(cycleCount int) (slowCount int) {
+		for range cycleCount {
+			for _, slotCount := range []int{2, 4, 6, 8, 8, 8, 7, 6, 5, 4, 3, 2, 1} {
+				l.executionDelays = map[schema.MemberID]time.Duration{1: time.Duration(slotCount) * slotInterval}
+				l.runSlots(1)
+				slowCount += l.countSlowerThan(oneWayDelay)
+			}
+			l.executionDelays = nil
+			l.runSlots(20)
+			slowCount += l.countSlowerThan(oneWayDelay)
+		}
+		return slowCount
+	}
+	l.runSlots(100)
+	runCycles(10)
+	if count := runCycles(20); count > 0 {
+		t.Errorf("%d sessions have waited for member 1, expected none", count)
+	}
+}
+
+func TestNearSignersAreChosenIfAllMembersPauseAlike(t *testing.T) {
+	l := newSlotLoad(t)
+	l.runSlots(100)
+	for _, id := range []schema.MemberID{3, 6, 1, 4, 5, 7} {
+		l.pauseMembers(20, id)
+		l.runSlots(50)
+	}
+	l.runSlots(100)
+	if latency := l.getLatency(100); latency > oneWayDelay/2 {
+		t.Errorf("the largest latency is %v, expected the leader's site to sign at once", latency)
+	}
+}
+
+func TestMemberThatPausesIsChargedWhileItIsNoSigner(t *testing.T) {
+	l := newSlotLoad(t)
+	l.runSlots(100)
+	for range 3 {
+		l.pauseMembers(20, 3)
+		l.runSlots(50)
+	}
+	l.nodes[2].SetPeerConnected(1, false)
+	shareCount := l.nodes[3].Stats().Shares
+	l.runSlots(1000)
+	if count := l.nodes[3].Stats().Shares - shareCount; count > 0 {
+		t.Errorf("member 3 has signed %d targets, expected member 6 to replace the disconnected one", count)
 	}
 }
