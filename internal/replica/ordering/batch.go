@@ -112,7 +112,7 @@ func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
 	if batch.isDeferred {
 		return
 	}
-	e.verifier.verifyRequests(sender, unverified, nil, func(isAccepted bool) {
+	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
 		batch.err = nil
 		if !isAccepted {
 			batch.err = errInvalidRequest

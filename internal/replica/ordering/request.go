@@ -22,8 +22,6 @@ type Request struct {
 	checkedForSlot uint64
 	// isCharged is set while the leader holds the request and has charged its sender for it.
 	isCharged bool
-	// isUnlogged says that a verifier has not found it in the log. It is cleared once that may be out of date.
-	isUnlogged bool
 }
 
 // IsControl reports whether the verified request has control priority.

@@ -54,7 +54,7 @@ func (p *Proposer) ReceiveStalled(from schema.MemberID, digest schema.Hash, requ
 	if len(unverified) == 0 {
 		return
 	}
-	p.Executor.verifier.verifyRequests(from, unverified, nil, func(isAccepted bool) {
+	p.Executor.verifier.verifyRequests(from, unverified, func(isAccepted bool) {
 		if !isAccepted {
 			p.ReportInvalidRequest(from)
 			return

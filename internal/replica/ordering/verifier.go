@@ -49,8 +49,6 @@ type verificationItem struct {
 }
 
 type verificationTask struct {
-	// view, unless nil, sets isUnlogged.
-	view           *state.View
 	remainingCount int
 	isRejected     bool
 	done           func(isAccepted bool)
@@ -74,9 +72,9 @@ func (v *verifier) hasCapacity(sender schema.MemberID) bool {
 }
 
 // verifyRequests sets the verified field of requests, which must not be empty, and calls done later.
-// Unless isAccepted, sender is faulty and those fields are unspecified. It accepts decidedSender always. Unless view is nil, it also sets isUnlogged.
-func (v *verifier) verifyRequests(sender schema.MemberID, requests []*Request, view *state.View, done func(isAccepted bool)) {
-	queue, task := v.getQueue(sender), &verificationTask{view: view, remainingCount: len(requests), done: done}
+// Unless isAccepted, sender is faulty and those fields are unspecified. It accepts decidedSender always.
+func (v *verifier) verifyRequests(sender schema.MemberID, requests []*Request, done func(isAccepted bool)) {
+	queue, task := v.getQueue(sender), &verificationTask{remainingCount: len(requests), done: done}
 	if v.scheduler.Now() < queue.rejectedUntil {
 		v.scheduler.After(0, func() { done(false) })
 		return
@@ -100,26 +98,7 @@ func (v *verifier) startJobs(queue *verificationQueue) {
 			for i, verified := range v.signatures.VerifyRequests(v.genesis, encoded) {
 				items[i].Verified = verified
 			}
-			findUnlogged(items)
 		}, func() { v.finishJob(queue, items) })
-	}
-}
-
-func findUnlogged(items []verificationItem) {
-	if view := items[0].task.view; view != nil {
-		operations := make([]schema.Operation, 0, len(items))
-		for _, item := range items {
-			if item.Verified.Request != nil {
-				operations = append(operations, item.Verified.Operation)
-			}
-		}
-		view.PrefetchInstances(operations)
-	}
-	for _, item := range items {
-		if view := item.task.view; view != nil {
-			_, isLogged := view.FindRequest(&item.Verified)
-			item.isUnlogged = !isLogged
-		}
 	}
 }
 

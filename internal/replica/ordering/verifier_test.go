@@ -47,7 +47,7 @@ func TestInvalidRequestCostsOnlyItsSender(t *testing.T) {
 		clock.RunFor(step.delay)
 		requests := slices.Concat(buildRequests(t, otherGenesis, step.invalidCount), buildRequests(t, genesis, 1000))
 		var results []bool
-		v.verifyRequests(step.sender, requests, nil, func(isAccepted bool) { results = append(results, isAccepted) })
+		v.verifyRequests(step.sender, requests, func(isAccepted bool) { results = append(results, isAccepted) })
 		clock.RunFor(env.TickInterval)
 		checked := slices.DeleteFunc(requests, func(r *Request) bool { return r.Verified.Request == nil })
 		if !slices.Equal(results, []bool{step.isAccepted}) || len(checked) != step.expectedCheckedCount {

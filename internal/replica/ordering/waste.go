@@ -20,7 +20,7 @@ var errInvalidRequest = errors.New("a forwarded or proposed request is malformed
 // receiveRequests verifies what a peer forwards or has watched, and passes it to accept. The peer is
 // charged for each request that cost a check and that accept then had no use for. BundleDigest
 // is zero unless encodings are a bundle.
-func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Hash, encodings [][]byte, accept func(*Request) bool) {
+func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Hash, encodings [][]byte, accept func(r *Request, isFirstCopy bool) bool) {
 	if !p.Executor.verifier.hasCapacity(from) {
 		return
 	}
@@ -34,7 +34,7 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 			if bundleDigest != (schema.Hash{}) {
 				known.location = location
 			}
-			accept(known)
+			accept(known, false)
 		} else {
 			unverified = append(unverified, &Request{Encoded: slices.Clone(encoded), Digest: digest, location: location})
 		}
@@ -42,13 +42,7 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 	if len(unverified) == 0 {
 		return
 	}
-	// The lookups of a bundle in the log would be a third of the leader's event loop. If this leader has proposed the view's slot,
-	// the later slots of its term hold only requests that it has verified, so a lookup off the loop stays true for a first copy.
-	view, startTerm := p.Executor.GetView(), p.term
-	if bundleDigest == (schema.Hash{}) || view.Seal().Proposer != p.Peers.GetSelf() {
-		view = nil
-	}
-	p.Executor.verifier.verifyRequests(from, unverified, view, func(isAccepted bool) {
+	p.Executor.verifier.verifyRequests(from, unverified, func(isAccepted bool) {
 		if !isAccepted {
 			p.ReportInvalidRequest(from)
 			return
@@ -56,9 +50,8 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 		for _, r := range unverified {
 			isFirstCopy := p.Executor.findVerified(r.Digest) == nil
 			p.Executor.cache.addRequest(r)
-			r.isUnlogged = r.isUnlogged && isFirstCopy && p.term == startTerm
-			isUsed := accept(r)
-			if r.isUnlogged = false; isFirstCopy && !isUsed {
+			isUsed := accept(r, isFirstCopy)
+			if isFirstCopy && !isUsed {
 				p.waste.ChargeSender(p.Scheduler.Now(), from, len(r.Encoded))
 			}
 		}

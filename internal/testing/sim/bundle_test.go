@@ -110,3 +110,35 @@ func TestMemberThatHasLostABundleFetchesTheBatch(t *testing.T) {
 		t.Error("no batch was fetched")
 	}
 }
+
+// The leader does not look for the first copy of a bundled request in the log.
+func TestReplayedBundlesAddNoEntryAndDeposeNoLeader(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	leader, liar := cluster.Replicas[0], cluster.Replicas[3]
+	var logged [][]byte
+	runBurst(t, cluster, workload, func(from, to *Replica, message peermsg.Message) bool {
+		if bundle, isBundle := message.(*peermsg.Bundle); isBundle && from == liar && to == leader {
+			logged = append(logged, bundle.Requests...)
+		}
+		return false
+	})
+	// The restart empties the cache of verified requests, and a successor has none of these.
+	leader.Crash()
+	leader.Start()
+	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
+	workload.Issue()
+	require(t, workload.Drain(5*time.Second))
+	status := cluster.Replicas[1].Node.Status()
+	leader = cluster.Replicas[status.View%uint64(len(cluster.Replicas))]
+	entryCount, earlierWaste := len(cluster.Entries()), leader.Node.Stats().WastedRequests
+	payload := peermsg.Messages.Marshal(&peermsg.Bundle{Leader: leader.process.directory.Self, Requests: logged})
+	for range 100 {
+		leader.Node.Receive(liar.process.directory.Self, payload)
+		require(t, cluster.RunFor(20*time.Millisecond))
+	}
+	wastedCount, addedCount := int(leader.Node.Stats().WastedRequests-earlierWaste), len(cluster.Entries())-entryCount
+	if view := cluster.Replicas[1].Node.Status().View; view != status.View || wastedCount == 0 || wastedCount > len(logged) || addedCount >= len(logged)/2 {
+		t.Errorf("view %d follows %d, with %d wasted requests and %d entries, expected the same view, 1 to %d wasted requests and only seals",
+			view, status.View, wastedCount, addedCount, len(logged))
+	}
+}
