@@ -25,7 +25,7 @@ Half of the gain is the table lookup, which becomes a permutation of registers. 
 A timing test of 60,000 calls, zero against random scalars, gave Welch's |t| < 1.3 in three runs, and 485 for the variable-time product as a control.
 A lane's field product is only about 1.3 times as fast as CIRCL's. So the checks of openings and of request signatures, which have no secret lookups, stay scalar.
 
-Since 4600bfe3 the window has 7 bits, and [eight nonces share each lookup](where-a-storms-time-goes.md#each-change).
+Since 4600bfe3 the window has 7 bits, and [eight nonces share each lookup](where-a-storms-time-goes.md#each-change). Processors with AVX-512 now use [eight lanes of another field](wide-field.md).
 
 ## Hashes
 
