@@ -87,7 +87,7 @@ When a quorum has heard nothing for 21 s, their signed votes mark it down in the
 | Path | Used |
 |---|---|
 | A [relay](../docs/relays.md), or without relays one replica, which sends each member the rows of all its hosts together | always |
-| A UDP datagram to each member that has not acknowledged, at the member's address | if the first path returns too few acknowledgements, or none within 1.2 s |
+| A UDP datagram to each member that has not acknowledged, at the member's address | if the first path returns too few acknowledgements, or none within 1.2 s. After a round without any, [f+1 members get theirs first](cold-restart-work.md#datagrams) |
 | A connection to a member that neither path has reached, which forwards the rows | after 8 s in which the other two have failed, if the host has relays |
 
 A starved host, whose own timers are over 150 ms late, waits longer on each path, up to 10 s for a round.

@@ -40,6 +40,8 @@ const (
 	delaysPerRound, maxRoundDuration = 5, Timeout / 2
 	// The rounds from lastRoundsDelay after a delivery until Timeout may each be the last. Their third path starts after lastRoundWait.
 	lastRoundsDelay, lastRoundWait = Timeout - 3*MaxAckDelay, 300 * time.Millisecond
+	// maxDeferral is the longest wait of a round's other datagrams for the answers to its first f+1.
+	maxDeferral = datagramTimeout / 4
 	// rankLifetime bounds how long heartbeats keep a connection to a replica that is not the preferred one.
 	rankLifetime = 10 * time.Minute
 )
@@ -83,6 +85,9 @@ type Sender struct {
 	unreached, failed []schema.MemberID
 	// deliveredAt is the start of the last round that was delivered, or 0.
 	deliveredAt time.Duration
+	// wasAcknowledged is set if the last round had a valid acknowledgement. roundCount counts those that have ended.
+	wasAcknowledged bool
+	roundCount      uint32
 	// awaited holds the members for which one datagram's answer is accepted after the end of its round.
 	awaited []schema.MemberID
 }
@@ -112,6 +117,8 @@ type delivery struct {
 	// pendingCount counts the paths that may still return acknowledgements.
 	pendingCount     int
 	hasSentDatagrams bool
+	// deferred holds the positions of the members whose datagrams are not sent yet.
+	deferred []int
 	// extension is added to each wait of a starved host.
 	extension time.Duration
 }
@@ -232,9 +239,30 @@ func (d *delivery) sendDatagrams() {
 	scope.OnCancel(d.endPath)
 	for position := range d.membership.Members {
 		if !d.reached.contains(position) {
-			d.sendDatagram(scope, position)
+			d.deferred = append(d.deferred, position)
 		}
 	}
+	if d.wasAcknowledged || d.reached != 0 || d.mayBeLast {
+		d.sendDeferredDatagrams(scope)
+		return
+	}
+	// The members may be starting, or the incarnation may not be open yet, which holds for a whole fleet after an outage.
+	// The zeros of f+1 show that. Those take turns, so a correct member that lags costs at most every second round.
+	count := d.membership.MaxFaulty() + 1
+	first := int((d.FallbackOffset + d.roundCount*uint32(count)) % uint32(len(d.deferred)))
+	rotated := slices.Concat(d.deferred[first:], d.deferred[:first])
+	d.deferred = rotated[count:]
+	for _, position := range rotated[:count] {
+		d.sendDatagram(scope, position)
+	}
+	scope.After(maxDeferral+d.extension/2, func() { d.sendDeferredDatagrams(scope) })
+}
+
+func (d *delivery) sendDeferredDatagrams(scope *sched.Scope) {
+	for _, position := range d.deferred {
+		d.sendDatagram(scope, position)
+	}
+	d.deferred = nil
 }
 
 // sendDatagram sends the rows of the member at position. A relay knows those, so only the random Round shows who answers.
@@ -258,10 +286,12 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 			return
 		}
 		d.direct, d.reached = d.direct.merge(d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), firstRow, answer.Acks)), d.reached|1<<position
-		if !d.direct.answered.contains(position) {
+		if d.direct.answered.contains(position) {
+			d.sendDeferredDatagrams(scope)
+		} else {
 			d.unawareCount++
 		}
-		if d.hasReachedAll() || d.isDeliveredWithoutFallback() {
+		if d.hasReachedAll() || d.isDeliveredWithoutFallback() || len(d.deferred) > 0 && !d.mayOtherPathDeliver() {
 			scope.Close()
 		}
 	})
@@ -286,7 +316,9 @@ func (d *delivery) finishRound() {
 	if d.Sender.scope.Err() != nil {
 		return
 	}
-	result := d.GetResult(d.forwarded.merge(d.direct).merge(d.fallback))
+	tally := d.forwarded.merge(d.direct).merge(d.fallback)
+	result := d.GetResult(tally)
+	d.wasAcknowledged, d.roundCount = tally.answered != 0, d.roundCount+1
 	d.recordFallbackResult()
 	if d.isRedating = result.IsRedated && !d.isRedating; d.isRedating {
 		d.Sender.scope.After(0, d.startRound)

@@ -26,6 +26,8 @@ type fakeCluster struct {
 	// liars acknowledge every row, and forward none. Stopped members answer nothing, and isMarked makes all acknowledge nothing.
 	liars, stopped, withoutDatagrams []schema.MemberID
 	isMarked                         bool
+	// unaware members answer with zeros.
+	unaware []schema.MemberID
 	// hasWrongClocks makes the liars acknowledge every row as outdated, and forward a round to three correct members.
 	hasWrongClocks bool
 	// selectRelayed, unless nil, returns the members to which the relay delivers a round. With nil the relay is silent.
@@ -78,7 +80,7 @@ func (c *fakeCluster) GetMembership() *schema.Membership { return &c.membership 
 func (*fakeCluster) HasRelays() bool                     { return true }
 
 func (c *fakeCluster) recordRow(member schema.MemberID, row *protocol.HeartbeatRow) protocol.HeartbeatAck {
-	if c.isMarked || slices.Contains(c.stopped, member) || !c.keys[member].VerifyRow(row) {
+	if c.isMarked || slices.Contains(slices.Concat(c.stopped, c.unaware), member) || !c.keys[member].VerifyRow(row) {
 		return protocol.HeartbeatAck{}
 	}
 	clock := c.clockOrigin.Add(c.Now())
@@ -360,5 +362,32 @@ func TestPausedHostWithoutDatagramsIsHeardInItsLastRound(t *testing.T) {
 		c.selectRelayed, c.withoutDatagrams = func() []schema.MemberID { return nil }, allMembers
 		c.pausedUntil = c.Now() + 15*time.Second
 		c.requireHeard(t, Timeout)
+	}
+}
+
+func TestMembersThatLackTheIncarnationGetThreeDatagramsInEachRound(t *testing.T) {
+	c := startSender(0)
+	c.unaware = allMembers
+	c.RunFor(time.Minute)
+	c.datagramTargets, c.roundCount = nil, 0
+	c.RunFor(5 * time.Minute)
+	if len(c.datagramTargets) != 3*c.roundCount || c.roundCount != 75 || len(c.dialed) > 0 {
+		t.Errorf("%d rounds have %d datagrams and calls to %v, expected 75, 225 and none", c.roundCount, len(c.datagramTargets), c.dialed)
+	}
+}
+
+// The relay is silent. Two liars answer with zeros or not at all, and one correct member still lacks the incarnation.
+func TestNewIncarnationIsHeardDespiteThreeMembersThatLackIt(t *testing.T) {
+	for seed := range uint32(100) {
+		c, random := startSender(seed), rand.New(rand.NewPCG(1, uint64(seed)))
+		c.unaware, c.selectRelayed = allMembers, func() []schema.MemberID { return nil }
+		c.RunFor(time.Minute + time.Duration(random.Int64N(int64(Interval))))
+		c.unaware = nil
+		for _, position := range random.Perm(7)[:3] {
+			c.unaware = append(c.unaware, allMembers[position])
+		}
+		c.liars, c.withoutDatagrams = c.unaware[:2], c.unaware[:seed%3]
+		c.restartMembers()
+		c.requireHeard(t, 2*Interval)
 	}
 }
