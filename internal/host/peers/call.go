@@ -112,7 +112,7 @@ type call struct {
 
 func (c *call) start() {
 	switch {
-	case c.options.Route != Direct && c.set.HasRelays():
+	case (c.options.Route == ViaRelays || c.options.Route == RelaysOnly) && c.set.HasRelays():
 		c.callRelays()
 	case c.options.Route == RelaysOnly:
 		c.scope.Cancel(errNoRelays)
@@ -148,7 +148,7 @@ func (c *call) callReplicas() {
 }
 
 func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
-	if c.relayed != nil && !attempt.Replica.isRelay && c.set.HasRelays() {
+	if c.options.Route != Direct && !attempt.Replica.isRelay && c.set.HasRelays() {
 		return c.sendWithGrant(attempt)
 	}
 	return c.startExchange(attempt.Replica.Connect(), attempt)

@@ -176,7 +176,7 @@ func (c *call) fallBackToReplicas(rank int) {
 // sendWithGrant starts the exchange of attempt once its replica admits the host.
 func (c *call) sendWithGrant(attempt *calling.Attempt[*Peer]) (cancel func()) {
 	peer, purpose := attempt.Replica, c.set.getCallPurpose()
-	if c.relayed.acceptsOutage {
+	if c.relayed != nil && c.relayed.acceptsOutage {
 		purpose = protocol.DialForSyncs
 	}
 	if peer.checkGrant(purpose) == nil {

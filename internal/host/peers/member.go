@@ -36,12 +36,12 @@ func CallMemberAsFallback[R protocol.Message](s *Set, scope *sched.Scope, member
 	}
 	wait := scope.NewChild()
 	wait.OnCancel(func() {
-		if scope.Err() != nil || p.isRefusing(purpose) && !p.hasGrant(purpose) {
+		if scope.Err() != nil || !p.hasGrant(purpose) && (p.isRefusing(purpose) || s.isRefused(purpose)) {
 			done(*new(R), errDialDeclined)
 			return
 		}
-		p.connectAsFallback(purpose)
-		CallMember(s, scope, member, message, done)
+		connect := func(p *Peer) *Connection { return p.connectAsFallback(purpose) }
+		s.connectToMember(scope, member, connect, env.Then(done, func(c *Connection) { trust.CallPeer(scope, c, message, done) }))
 	})
 	wait.After(0, func() { s.requestGrants(wait, unasked, purpose, wait.Close) })
 }
@@ -67,6 +67,27 @@ func (s *Set) findMember(member *schema.Member) *Peer {
 // ConnectToMember returns a connection on which member has authenticated, at any address that calls use.
 // The error is that of its usual address. A replica at a configured address may extend the chain meanwhile.
 func (s *Set) ConnectToMember(scope *sched.Scope, member *schema.Member, done func(*Connection, error)) {
+	s.connectToMember(scope, member, (*Peer).Connect, done)
+}
+
+// ConnectToMemberAsFallback is ConnectToMember for a host whose relays have not sufficed. It fails unless member admits the host.
+func (s *Set) ConnectToMemberAsFallback(scope *sched.Scope, member *schema.Member, done func(*Connection, error)) {
+	purpose := s.getCallPurpose()
+	wait, grantErr := scope.NewChild(), calling.ErrNoResponse
+	wait.OnCancel(func() {
+		if grantErr != nil {
+			done(nil, grantErr)
+			return
+		}
+		s.connectToMember(scope, member, func(p *Peer) *Connection { return p.connectAsFallback(purpose) }, done)
+	})
+	s.findMember(member).obtainGrant(wait, purpose, func(err error) {
+		grantErr = err
+		wait.Close()
+	})
+}
+
+func (s *Set) connectToMember(scope *sched.Scope, member *schema.Member, connect func(*Peer) *Connection, done func(*Connection, error)) {
 	usual, others := s.findMember(member), s.RankReplicas()
 	if usual.isConnectedTo(member) {
 		done(usual.connection, nil)
@@ -93,14 +114,14 @@ func (s *Set) ConnectToMember(scope *sched.Scope, member *schema.Member, done fu
 			})
 		}
 		if p == usual || p.loggedMember != nil && !isDisconnected(p) {
-			awaitMember(p.Connect())
+			awaitMember(connect(p))
 			return
 		}
 		scope.Sleep(fallbackDelay, func() {
 			if scope.Err() != nil {
 				done()
 			} else {
-				awaitMember(p.Connect())
+				awaitMember(connect(p))
 			}
 		})
 	}, func() {

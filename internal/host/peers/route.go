@@ -32,6 +32,8 @@ const (
 	ViaRelays
 	// RelaysOnly calls no replica, and fails at once without relays.
 	RelaysOnly
+	// AsFallback calls only replicas. A host with relays needs their grants.
+	AsFallback
 )
 
 // A relayedCall is the part of a call that goes to relays.

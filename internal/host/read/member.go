@@ -29,7 +29,7 @@ type MemberStatus struct {
 // only if the host has no epoch chain and no replica supplies one.
 func (r *Reader) GetStatus(scope *sched.Scope, done func([]MemberStatus, error)) {
 	r.EnsureChain(scope, env.ThenRun(done, func() {
-		r.pollMembers(scope, func(bool) {
+		r.pollMembers(scope, r.peers.ConnectToMember, func(bool) {
 			chain := r.trust.GetChain()
 			statuses := make([]MemberStatus, len(chain.Latest().Members))
 			for i, member := range chain.Latest().Members {
@@ -87,7 +87,7 @@ func (r *Reader) fetchReportedEpochs(scope *sched.Scope, statuses []MemberStatus
 			done()
 			return
 		}
-		r.syncChainOf(scope, &s.Member, func(error) { done() }) // After a failure, its Status.Epoch shows the caller that the chain is short.
+		syncChainOf(scope, &s.Member, r.peers.ConnectToMember, func(error) { done() }) // After a failure, its Status.Epoch shows the caller that the chain is short.
 	}, func() {
 		scope.Close()
 		done()

@@ -54,7 +54,7 @@ func (r *Reader) EnsureChain(scope *sched.Scope, done func(error)) {
 // GetChain asks all members for their epoch chain and returns the longest. It needs no quorum.
 func (r *Reader) GetChain(scope *sched.Scope, done func(*verify.Chain, error)) {
 	pollAll := func() {
-		r.pollMembers(scope, func(hasReply bool) {
+		r.pollMembers(scope, r.peers.ConnectToMember, func(hasReply bool) {
 			// If no member has answered in time, retry until one does.
 			r.fetchChainUnless(scope, hasReply, nil, env.ThenRun(done, func() { done(r.trust.GetChain(), nil) }))
 		})
@@ -95,13 +95,13 @@ func (r *Reader) GetLargerHead(scope *sched.Scope, size int64, done func(*schema
 	case size == 0:
 		fetchIfSmall(false)
 	case !r.peers.HasRelays():
-		r.pollMembers(scope, fetchIfSmall)
+		r.pollMembers(scope, r.peers.ConnectToMember, fetchIfSmall)
 	case isRepeated:
 		r.peers.RequestAdmission(scope, func(isRefused bool) {
 			if isRefused {
 				fetchViaRelays()
 			} else {
-				r.pollMembers(scope, fetchIfSmall)
+				r.pollMembers(scope, r.peers.ConnectToMemberAsFallback, fetchIfSmall)
 			}
 		})
 	default:
@@ -143,11 +143,11 @@ func (r *Reader) fetchChain(scope *sched.Scope, options peers.Options, check fun
 
 // pollMembers polls the members, and polls again if that has revealed other members or addresses. It
 // reports whether any member replied to the last poll.
-func (r *Reader) pollMembers(scope *sched.Scope, done func(hasReply bool)) {
+func (r *Reader) pollMembers(scope *sched.Scope, connect connectFunc, done func(hasReply bool)) {
 	// A poll ends when a quorum has replied, or pollGracePeriod after the first reply.
 	polled, pollScope, replyCount := r.trust.GetChain().Latest(), scope.WithTimeout(memberTimeout), 0
 	env.ForEach(polled.Members, func(member *schema.Member, done func()) {
-		r.syncChainOf(pollScope, member, func(err error) {
+		syncChainOf(pollScope, member, connect, func(err error) {
 			if err == nil {
 				if replyCount++; replyCount == polled.Quorum() {
 					pollScope.Close()
@@ -162,13 +162,16 @@ func (r *Reader) pollMembers(scope *sched.Scope, done func(hasReply bool)) {
 		if slices.EqualFunc(polled.Members, r.trust.GetChain().Latest().Members, func(a, b schema.Member) bool { return a.ID == b.ID && a.Address == b.Address }) {
 			done(replyCount > 0)
 		} else {
-			r.pollMembers(scope, done)
+			r.pollMembers(scope, connect, done)
 		}
 	})
 }
 
-func (r *Reader) syncChainOf(scope *sched.Scope, member *schema.Member, done func(error)) {
-	r.peers.ConnectToMember(scope, member, func(connection *peers.Connection, err error) {
+// A connectFunc is peers.Set.ConnectToMember, or its form for a fallback.
+type connectFunc func(scope *sched.Scope, member *schema.Member, done func(*peers.Connection, error))
+
+func syncChainOf(scope *sched.Scope, member *schema.Member, connect connectFunc, done func(error)) {
+	connect(scope, member, func(connection *peers.Connection, err error) {
 		if err != nil {
 			done(err)
 		} else {

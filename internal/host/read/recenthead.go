@@ -90,7 +90,7 @@ func (r *Reader) recordFetch(isAccepted bool) {
 // fetchHeadFromMembers accepts a head that f+1 members cannot improve, or else an advancing one: the host may reach only one replica.
 func (r *Reader) fetchHeadFromMembers(done func(error)) {
 	scope := r.env.Lifetime.WithTimeout(memberTimeout)
-	r.fetchChain(scope, peers.Options{}, r.checkHeadIsRecent, func(err error) {
+	r.fetchChain(scope, peers.Options{Route: peers.AsFallback}, r.checkHeadIsRecent, func(err error) {
 		if scope.Close(); err != nil {
 			isAccepted := peers.IsRejected(err, errOldHead.Code) || r.isHeadAdvancing()
 			if r.recordFetch(isAccepted); isAccepted {
