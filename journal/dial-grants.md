@@ -1,5 +1,7 @@
 # Replicas ration the fallback with dial grants
 
+[One fallback](fallback-design.md) has replaced this design.
+
 ## Problem
 
 A host left its relays once f+1 replicas [reported a light load](relay-routing.md#the-replicas-say-when-to-come), and otherwise after up to 16 minutes. Anyone could
@@ -62,7 +64,7 @@ Each probe opens a UDP socket. With two paused replicas, a silent one at first m
 In a burst of 250,000 simulated hosts, 13,900 shared one machine's 28,000 ephemeral ports. The probes used those up, so heartbeats had no datagrams either and took their TCP path, which needs no grant: 13,599 sockets, and 65,770 hosts marked.
 A real host has its own ports. That run was not repeated.
 
-## Open
+## What was open
 
-- That fifth is an estimate. A longer interval between dials that the kernel has refused would lower it.
-- Hosts behind one NAT address or in one /64 share one grant of the reserve, so a liar among them can hold their renewals until the forced delay. Grants for host keys would end that. `sim.KnownBugLiarWithTheHostsAddressHoldsARenewal` shows it.
+- That fifth is an estimate.
+- Hosts behind one NAT address or in one /64 shared one grant of the reserve, so a liar among them could [hold their renewals](bugs/names/liar-with-the-hosts-address-holds-a-renewal.md).

@@ -90,6 +90,7 @@ When a quorum has heard nothing for 21 s, their signed votes mark it down in the
 | A UDP datagram to each member that has not acknowledged, at the member's address | if the first path returns too few acknowledgements, or none within 1.2 s. After a round without any, [f+1 members get theirs first](cold-restart-work.md#datagrams) |
 | A connection to a member that neither path has reached, which forwards the rows | after 8 s in which the other two have failed, if the host has relays |
 
+The third path needs a [grant](fallback-design.md), and the last rounds before a mark take it [through f+1 members](bugs/names/relays-pause-marks-without-udp.md).
 A starved host, whose own timers are over 150 ms late, waits longer on each path, up to 10 s for a round.
 A host dials no member while f+1 answer that they cannot verify its rows, as after a start. It avoids a relay for about 30 s, and twice as long at each repetition, once another path has delivered what the relay did not. Open the replicas' port for UDP too: otherwise the
 loss of all relays makes every host connect to a replica.

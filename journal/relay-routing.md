@@ -162,6 +162,8 @@ Admin and operator requests, status calls and polls of all members go directly t
 
 ### When relays fail
 
+[One fallback](fallback-design.md) has replaced the rules of this section.
+
 A host cannot tell a lying relay from one that waits for the replicas. So once a call has stalled for 2.5 to 5 s, it asks the replicas for dial grants with UDP datagrams, at intervals that double from
 1 to 16 s. It keeps each grant until it has those of f+1, which admit it for 30 s. A replica gives 300 grants a second, or 32 while it has a backlog or the log grows by 5,000 entries a second,
 and none during an outage and for 5 s after it. It keeps a reserve, from which each source address gets one grant in 30 s, after a cookie has proved the address.

@@ -8,6 +8,11 @@
 
 **Fix.** A round to which a quorum has responded waits for 2.5 s.
 
-**What remains.** A resolver has one sync in flight, and so has its relay. Behind a relay, a lasting commit delay of over 1.2 s sends resolvers to the replicas, which serve them up to 2.4 s.
+**Behind a relay.** A resolver has one sync in flight, and so has its relay. A sync that arrived during a round waited for two, so a lasting delay of over 1.2 s refused lookups.
+After a round of a second the relay now pauses for 200 to 300 ms, so that the resolvers that it has just answered join the next. It has the waiting ones send new nonces, with the refusal
+after which every resolver repeats its sync. Each sync then takes one round, and the pause.
 
-**Test.** `TestLateCommitsRefuseNoLookup` in `internal/names`.
+**What remains.** The first slow round still makes some syncs wait for two. If the delay jumps from nothing to about 2 s, those resolvers refuse lookups once, for under half a second, unless a replica serves them.
+Ending that takes overlapping rounds at the relay, which were not built. `TestKnownBugSuddenCommitDelayRefusesLookupsOnceBehindARelay` shows it.
+
+**Tests.** `TestLateCommitsRefuseNoLookup` and `TestLateCommitsRefuseNoLookupBehindARelay` in `internal/names`.

@@ -7,10 +7,6 @@ Both happen when relays fail, in a cold restart or once 100,000 hosts send 25,00
 
 **Fix.** A starting replica answers 0, after which the host may ask again in a second. A decline would have kept it away for 8 to 16 s. A heartbeat datagram that finds the queue full is dropped.
 
-**What remains.** These follow from the code, and no test or run shows them.
-
-- A host ignores a decline that it reads after 200 ms, so one that is starved or that distant dials.
-- A decline lasts 8 to 16 s even if only the grants of one period had run out. If the relays of over about 1,700 resolvers fail within a second, the rest are refused lookups for that long.
-- All hosts behind one source address share one grant, so only the limit of 2,048 hosts bounds their dials.
+**Since then.** A late answer was ignored, a decline lasted 8 to 16 s, and all hosts behind one address shared a grant. [The present design](../../fallback-design.md) ends all three.
 
 **Tests.** `TestStartingReplicaAnswersBothProbes` and `TestSocketIsReadWhileRowsWaitForTheLoop` in `internal/replica`, and `TestSyncsDialAReplicaOnlyOnceItHasStarted` in `internal/testing/sim`.

@@ -1,0 +1,79 @@
+# One fallback: replicas grant each connection, and a host keeps one record
+
+## Problem
+
+The fallback from the relays to the replicas failed in both directions.
+
+- **Too eager.** A backlog behind correct relays [fed itself](bugs/names/backlog-feeds-itself.md). Three [grants](dial-grants.md) admitted a host to all replicas, at 32 a second whatever
+  the machine. It then bypassed its relays for up to five minutes, admitted itself after four, and needed no grant for heartbeats or head polls.
+- **Too slow.** Each type of call had its own record and waited again. Syncs had a backoff of their own for outages, and hosts without UDP a delay for each known relay.
+
+Every delay in the host was a guess about the size of the fleet and the load of the replicas, so each retuning moved the failure to the other side.
+
+## Design
+
+**The host has no such guess.** `calling.RelayHealth` is its one record, for calls and syncs. Everything always goes to the relays. The record only chooses when the replicas get it too:
+after the usual wait, after 750 ms if the relays have lost the last race, and at once if they have also been silent since. One result from a relay clears it.
+
+**Each replica decides about each connection to itself.** The `DialRequest` has a purpose, the host's key and a MAC. It is a datagram, and then a ticket in the ClientHello.
+Where datagrams are blocked the ticket alone gets the same decision, before the replica computes anything for the handshake.
+
+| Bound | Mechanism |
+|---|---|
+| Time | A token bucket for each of calls, syncs and expiring certificates. During a backlog it fills by log entries, so it is a share of the machine's capacity. A grant covers one dial, and calls that can wait need a new one after 30 s. |
+| Sockets | 352 for enrolled keys and 48 for others. Grants for syncs end at 256 hosts and those for calls at 320. A further connection evicts the oldest of the largest account, once that is 3 s old. |
+| Datagrams | A refusal has a RetryAfter from a virtual queue of 200 requests a second, between 0.5 and 30 s. A host asks nobody while f+1 refusals hold. |
+| Fairness | A bucket has three parts: for anyone, for a proven address, and for an enrolled key. An address or a key takes one grant in 30 s. |
+
+## Options
+
+Only the chosen one was built. The others lose by argument, or by the figures of an earlier build.
+
+| Option | Verdict |
+|---|---|
+| No grants while busy | Lying relays can keep the replicas busy, and then hold every renewal. Heartbeats and the forced admission still collapsed it. |
+| Bypass the relays while the replicas are faster | A direct request overtakes the relays' queues, so in a backlog they always are. That is why a grant for calls expires. |
+| Bound all client connections while a relay is connected | A datacenter without relays would lose its hosts' connections, and an admin could not connect during a backlog. The ticket names the hosts that have another path. |
+| Decide only in the handshake | A refused dial costs an accept, a goroutine and the client's key share, against one datagram. It stays as the path without UDP. |
+| A share of the replica's wall time | Seven replicas on two cores would each take that share of a whole core. |
+| Read a certificate's expiry from the state | It needs a scan of the host's instances for each datagram. A claim is as good, since a false one gains its key one grant in 30 s. |
+| Sign the request | A forged one costs 55 µs each time. The MAC's key costs that once for each enrolled host. |
+| Keep the f+1 grants | One admission then caused dials of replicas that had not counted it. Now a liar's grant brings the host only to the liar. |
+
+## Safety
+
+The fallback chooses paths and nothing else. Every reply is verified as before, and a grant gives no authority. The tag is a MAC under the heartbeat key with a domain of its own, so it is no row and no
+acknowledgement. It covers only the purpose: a replay gets the grant for the same host, whose own request in that period is then granted without a token. A response is shorter than its request.
+
+A replica believes a ticket that claims a grant. A faulty host could omit the ticket anyway, and the fair shares of connections and of the loop bound it as before. The grants bound *correct* hosts, which are the many.
+
+A replica of state version 4 ignores the new datagram and the ticket. Until the raise, a host follows 200 ms of silence with the old probe. A new replica answers old probes from the same buckets.
+
+## Liveness
+
+Let all relays lie, keep the replicas busy and have any addresses, and let two replicas lie.
+
+1. A call stalls after at most 5 s. No relay can restart that timer.
+2. The host asks replicas until one grants it or f+1 refuse. One of those is correct, so the host asks again within 36 s, and takes the replicas in turn.
+3. The last third of a bucket goes only to enrolled keys, once in 30 s, and every token goes there first. So k hostile keys take k/30 grants a second, and addresses take none.
+4. In the last quarter of its lifetime a certificate makes its host use the bucket for expiry, which no waiting call and no sync drains, and which ignores the number of connected hosts.
+   For ten minutes that leaves 150 s. Seven busy replicas give 56 such grants a second, and 35 more for each 1,000 entries a second.
+5. A liar that grants and then discards gets one of the call's f+1 attempts. The others ask correct replicas.
+6. Relays may withhold the epoch with a replica's new key, so that the tag fails. The replica says so while it has a token, and a host with an expiring certificate then dials.
+
+In the other direction, a correct replica completes a handshake with a correct host only for a token, whatever liars and relays say.
+
+## What remains
+
+- Step 4 has a capacity: 352 sockets of 3 s each are 117 connections a second for each replica. More hosts than that, all behind lying relays, are served in turn.
+- Lying relays that stay connected leave the syncs of about 1,800 hosts to the replicas, where the earlier bound was 14,000. That is the price of 500 sockets.
+- A host that has yet to enrol has no key, so an attacker with its address and all its relays can delay its enrolment. It admitted itself after 4 to 16 minutes before.
+- Hosts of state version 4 send no ticket. They get the new rates, and keep their own bypass and forced admission.
+- A few explicit operations poll all members without a grant: the grant of a connector, a head after a rejected call, and the error of a CRL fetch.
+- A flood that loses the host's datagrams and handshakes is a denial of the network, which no grant prevents.
+
+## Wrong guesses
+
+- A host first took f+1 silent replicas for blocked datagrams, unless f+1 refusals held. A refusal can last half a second, so in an outage it dialled the stopped members. Now at most f may answer at all.
+- Any three failed relays counted as all being unreachable. The loss of a region's three then sent its hosts to the replicas while their remote relay was connecting.
+- The quorum probe of a command dialled all seven after one liar's grant. A call through relays no longer has it: the refusals already say that there is no quorum.
