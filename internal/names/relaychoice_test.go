@@ -160,20 +160,22 @@ func TestLateCommitsRefuseNoLookupBehindARelay(t *testing.T) {
 	}
 }
 
-// The lookup arrives during a sync that the relays delay, and then needs one of its own.
+// A lookup may arrive during a sync that the relays delay, and then needs one of its own.
 func TestSlowRelaysDelayNoFirstLookupBeyondAQuerysTimeout(t *testing.T) {
-	for offset := time.Duration(0); offset < 4*time.Second; offset += 170 * time.Millisecond {
-		f, relays := newRelayFixture(t, 3)
-		f.requireCurrent("web")
-		for _, relay := range relays {
-			relay.ReplyDelay = 2300 * time.Millisecond
+	const maxDelay = 3 * time.Second
+	f, relays := newRelayFixture(t, 3)
+	f.requireCurrent("web")
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, relay := range relays {
+		relay.HoldReply = func(send func()) { f.clock.After(max(drawDuration(random, 8*time.Second)-2*time.Second, 0), send) }
+	}
+	for number := range 400 {
+		startedAt, hasEnded := f.clock.Now(), false
+		f.resolver.Resolve(names.Query{Service: fmt.Sprint("uncached", number)}, func(_ names.Answer, err error) { hasEnded = err == nil })
+		if !f.clock.RunUntil(maxDelay, func() bool { return hasEnded }) {
+			t.Fatalf("the lookup at %v has no answer within %v", startedAt, maxDelay)
 		}
-		f.clock.RunFor(offset)
-		var outcomes []error
-		f.resolver.Resolve(names.Query{Service: "uncached"}, func(_ names.Answer, err error) { outcomes = append(outcomes, err) })
-		if f.clock.RunFor(3500 * time.Millisecond); len(outcomes) != 1 || outcomes[0] != nil {
-			t.Errorf("a lookup after %v has the outcomes %v within 3.5 s, expected an answer", offset, outcomes)
-		}
+		f.clock.RunFor(drawDuration(random, 2*time.Second))
 	}
 }
 
