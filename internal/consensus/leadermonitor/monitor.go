@@ -55,6 +55,8 @@ type Conditions struct {
 	UnproposedDuration time.Duration
 	// OwnUnproposedDuration is the same for the member's own requests, which under load are not watched.
 	OwnUnproposedDuration time.Duration
+	// IsLeaderSilent says that the leader has sent no message for much longer than the members' machines usually pause.
+	IsLeaderSilent bool
 	// RoundTrip is the time within which a quorum answers.
 	RoundTrip time.Duration
 	// WriteDuration is how long the member's current write of votes has taken, or zero.
@@ -140,7 +142,10 @@ func (m *Monitor) Tick(c Conditions) {
 // hasStoppedProposing judges the member's own requests. Under load a correct leader's proposals are often a little late, so only
 // a delay that uses the whole budget at once counts. A successor has verified the requests of a stall, and gets only what is left for those.
 func (m *Monitor) hasStoppedProposing(c Conditions, budget time.Duration) bool {
-	if m.inheritsBudget && c.Now-c.OwnUnproposedDuration < m.enteredAt {
+	switch {
+	case c.IsLeaderSilent: // The budget stands for slow steps, in which a leader still sends messages.
+		budget = 0
+	case m.inheritsBudget && c.Now-c.OwnUnproposedDuration < m.enteredAt:
 		budget = time.Duration((1 - m.lateness) * float64(budget))
 	}
 	return min(c.OwnUnproposedDuration, c.Now-m.restartedAt) > m.proposalDeadline+budget

@@ -105,6 +105,19 @@ func TestComplaints(t *testing.T) {
 		{"a first successor that waits for late members", false, func(m *member) { m.runSuccessor(1, m.RoundTrip/2, 70*millisecond) }},
 		{"a first successor that waits for no member", true, func(m *member) { m.runSuccessor(1, 0, 70*millisecond) }},
 		{"a second successor has its own budget", false, func(m *member) { m.runSuccessor(2, 0, 120*millisecond) }},
+		{"a slow write excuses a missing proposal", false, func(m *member) {
+			m.runWrite(40 * millisecond)
+			m.runFor(250*millisecond, func(elapsed time.Duration) { m.WaitingSince, m.OwnUnproposedDuration = m.Now, elapsed })
+		}},
+		{"a slow write excuses no silent leader", true, func(m *member) {
+			m.runWrite(40 * millisecond)
+			m.IsLeaderSilent = true
+			m.runFor(250*millisecond, func(elapsed time.Duration) { m.WaitingSince, m.OwnUnproposedDuration = m.Now, elapsed })
+		}},
+		{"a silent leader without a late request", false, func(m *member) {
+			m.IsLeaderSilent = true
+			m.runIdle(time.Second)
+		}},
 		{"timely proposals", false, func(m *member) { m.runUnproposed(1000, 50*millisecond) }},
 		{"late proposals with timely decisions", true, func(m *member) { m.runUnproposed(10, 60*millisecond) }},
 		{"bundles excuse no late proposal", true, func(m *member) {

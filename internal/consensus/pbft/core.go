@@ -111,7 +111,7 @@ func (c *Core) Step(from schema.MemberID, data []byte) error {
 	}
 	envelope, err := DecodeMessage(data)
 	if err == nil {
-		sender.isConnected, sender.isReportedDown, sender.heardAt = true, false, c.clock
+		c.observeMessage(sender)
 		err = c.dispatchMessage(sender, envelope.Message)
 	}
 	if err != nil {
@@ -170,6 +170,7 @@ func (c *Core) Tick(now time.Duration) {
 	c.broadcastStatus()
 	if c.clock >= c.nextStatusAt {
 		c.nextStatusAt = c.clock + c.config.StatusInterval
+		c.monitor.longestSilence -= c.monitor.longestSilence / silenceDecayIntervals
 		c.refillBudgets()
 		c.RetryProposals()
 		c.advanceSlots()

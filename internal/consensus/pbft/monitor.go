@@ -6,6 +6,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
+// silenceDecayIntervals is the time constant, in status intervals, with which a silence is forgotten.
+const silenceDecayIntervals = 100
+
 // A monitor decides when to complain about the leader. It affects liveness only.
 type monitor struct {
 	// timeout is Config.Timeout after backoff.
@@ -22,6 +25,9 @@ type monitor struct {
 	isolatedAt, connectedAt time.Duration
 	// healthySince is when the leader last used more than half of the next lower timeout.
 	healthySince time.Duration
+	// longestSilence is the decaying maximum of the time between two messages of any peer. It shows how long the
+	// machines and links of this cluster pause. A faulty member can raise it, which only disables two shortcuts.
+	longestSilence time.Duration
 }
 
 // Complain makes this member complain about the leader from the next Tick on, until
@@ -55,6 +61,23 @@ func (c *Core) EstimateEntryDelay() (delay time.Duration) {
 		}
 	}
 	return min(delay, maxDelay)
+}
+
+func (c *Core) observeMessage(sender *peer) {
+	if silence := c.clock - sender.heardAt; sender.isConnected && silence < c.config.Timeout {
+		c.monitor.longestSilence = max(c.monitor.longestSilence, silence)
+	}
+	sender.isConnected, sender.isReportedDown, sender.heardAt = true, false, c.clock
+}
+
+// getUsualSilence returns the longest time for which a running peer has recently been silent, or would be when idle.
+func (c *Core) getUsualSilence() time.Duration {
+	return max(c.config.StatusInterval, c.monitor.longestSilence)
+}
+
+// IsLeaderUnusuallySilent reports whether the leader has sent nothing for twice as long as any peer has recently.
+func (c *Core) IsLeaderUnusuallySilent() bool {
+	return !c.isLeader() && c.clock-c.getLeader(c.view.number).heardAt > 2*c.getUsualSilence()
 }
 
 func (c *Core) isSilent(p *peer) bool {
@@ -120,7 +143,7 @@ func (c *Core) complainInAdvance() {
 }
 
 func (c *Core) hasMissedStatus(p *peer) bool {
-	return p != c.self && (p.isReportedDown || c.clock-p.heardAt > c.config.StatusInterval*5/4)
+	return p != c.self && (p.isReportedDown || c.clock-p.heardAt > c.getUsualSilence()*5/4)
 }
 
 func (c *Core) isSkippedView() bool { return c.view.number < c.config.FirstView }

@@ -188,3 +188,22 @@ func TestEntryDelayEndsOnlyOnceAllButTheTwoLeadersHaveEnteredTheView(t *testing.
 		}
 	}
 }
+
+func TestSilenceIsJudgedAgainstTheRecentSilencesOfAllPeers(t *testing.T) {
+	for _, test := range []struct {
+		earlierPause, gap time.Duration
+		isUnusual         bool
+	}{{0, 0, true}, {300 * time.Millisecond, time.Second, false}, {300 * time.Millisecond, 20 * time.Second, true}} {
+		c := startCluster(t, 7)
+		c.getNode(6).isPaused = true
+		c.runFor(test.earlierPause)
+		c.getNode(6).isPaused = false
+		c.runFor(test.gap)
+		c.getNode(1).isPaused, c.getNode(2).isPaused = true, true
+		c.runFor(230 * time.Millisecond)
+		observer := c.getNode(7).core
+		if isSilent, isAbsent := observer.IsLeaderUnusuallySilent(), observer.hasMissedStatus(observer.findPeer(2)); isSilent != test.isUnusual || isAbsent != test.isUnusual {
+			t.Errorf("%v after a pause of %v, the leader is silent: %v, and its successor absent: %v, expected %v", test.gap, test.earlierPause, isSilent, isAbsent, test.isUnusual)
+		}
+	}
+}

@@ -208,6 +208,7 @@ func (p *Proposer) monitorLeader() {
 		Now:                   now,
 		WaitingSince:          min(p.findOldestArrival(), ownUndecided),
 		OwnUnproposedDuration: now - ownUnproposed,
+		IsLeaderSilent:        core != nil && core.IsLeaderUnusuallySilent(),
 		UnproposedDuration:    p.measureUnproposed(),
 		RoundTrip:             p.Consensus.GetQuorumRoundTrip(),
 		WriteDuration:         p.Consensus.getWriteDuration(),
