@@ -134,8 +134,8 @@ All on paper.
 
 ## Open
 
-Two leaders that stall in turn cost 230 ms until the first complaints, 190 ms for the second leader, and 330 ms until the receipts. Each is near what its message delays and margins allow.
-A run of 20 s with that fault therefore misses 400 ms.
+Two leaders that stall in turn cost 230 ms until the first complaints, 190 ms for the second leader, and 330 ms until the receipts. [Later changes](view-change-latency.md) took about 90 ms off that.
+A run of 20 s with that fault still misses 400 ms.
 
 A healthy p99 of 250 needs fewer hand-offs or quieter machines. Cosigning and signing at the prepare, with a rollback, would save one message delay and three hand-offs, and changes the safety argument.
 

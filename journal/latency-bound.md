@@ -20,13 +20,13 @@ This page derives the bound for a light load and five correct members that keep 
 | Until the last two have decided | R/2 + 6 ms | Members relay proposals and decisions. |
 | Cosignatures and shares | R | The correct members are a quorum, and the fastest signers are chosen. |
 
-## Once, if two leaders in a row withhold proposals: 3P + 6R, or 297 ms
+## Once, if two leaders in a row withhold proposals: 3P + 11R/2, or 286 ms
 
 | Step | At most |
 |---|---|
 | Until all members time the request | R/2 |
 | The first faulty leader uses its deadline, and the budget that both share | 2P |
-| The second uses one deadline for its view change and its first proposal together | P + R/2 |
+| The second uses one deadline for its view change and its first proposal together, [from the last correct member's entry](view-change-latency.md) | P |
 | Two rounds of complaints, and the correct leader's view change | R + R |
 | Its first proposal is decided together with the carried-over slots | 3R/2 |
 | Cosignatures and shares, which are not requested from the two deposed leaders | R/2 |

@@ -75,7 +75,7 @@ A member that hears from a quorum complains about the leader when:
 | Condition | Delay |
 |---|---|
 | The leader's connection is down, or it has equivocated in this epoch | none |
-| The leader is silent | 500 ms; 125 ms if its view has not started |
+| The leader is silent | 500 ms; if its view has not started, 5/4 of the [longest recent silence](view-change-latency.md#noisy-machines) of any peer, at least 125 ms |
 | No pending proposal is decided, or the view does not start | 1 s |
 | The leader sends an invalid message or signature | none |
 | The [leader monitor](leader-monitor.md#the-rules-as-built) finds it slow or censoring | a deadline and the budget; about 110 ms or more |

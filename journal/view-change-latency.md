@@ -36,6 +36,19 @@ That work would follow the view change anyway. An allowance of 2,048 requests an
 **The stall's requests go in several batches,** without a hold. One batch of 1,200 took 31 ms to execute before any signature began, and held the next for 60 ms.
 A new leader also starts with a spacing for two round trips, where it used to fill its pipeline in 60 ms.
 
+## Noisy machines
+
+On 43 machines with a fifth of their time stolen, only one member's monitor complained about a paused leader. The others waited for the timeout of 500 ms.
+A member's slowest recent step counts 13 times in the limit for its own requests, and was about 40 ms.
+
+Seven replicas, three relays and their hosts on four cores showed the same: a healthy p99 of 436 ms, and complaints after 420 to 470 ms. Yet in 23 s of that load no link was silent for more than 108 ms.
+Slow machines delay proposals through their queues, and keep sending messages meanwhile. So each member now keeps the longest silence of any peer, which decays in 10 s.
+A leader that is silent for twice that, and at least 200 ms, gets no budget for a request that is past its deadline. Members that send bundles are exempt, as before. On quiet machines the old limit comes first.
+
+The same figure replaces the fixed 125 ms after which a successor is skipped. On saturated machines that had skipped two correct successors in one view change.
+
+The price: a correct leader that alone pauses for over twice the longest recent silence is replaced, where the noise used to excuse up to 500 ms. A lying leader keeps sending messages, and gains nothing and loses nothing.
+
 ## Safety argument
 
 No change touches what a member may vote for, or when a vote is durable.
@@ -57,4 +70,5 @@ All on paper.
 | Send the view change with the complaint | It saves 35 ms for each leader. But a member that leaves a view alone cannot vote until the next one. |
 | Reuse the view changes for the second successor, which starts at once if the first does not | Safe if a member that has committed in between refuses. A lying successor gets one correct member to commit, and the correct leader then fails too. |
 | A quorum of early complaints also ends a view | It saves 35 ms. With two liars it is the same as a shorter deadline. |
+| Sync the WAL and its size mark at once | A mark that is one group ahead then means a power loss or a lost vote. Only a copy of that group in the key directory resolves it, and a group can have megabytes. |
 | A successor that follows from the log | A lying leader stalls when its accomplice is next. Only a common coin prevents that, which needs a threshold scheme with unique signatures. |
