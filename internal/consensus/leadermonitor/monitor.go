@@ -65,6 +65,8 @@ type Conditions struct {
 	CommittedSlot uint64
 	// QueueLength is the number of requests that wait at this member. The caller bounds it.
 	QueueLength int
+	// IsLoadLight says that the member would keep up with its requests if the leader did.
+	IsLoadLight bool
 	// TransitCount is the number of its further requests, which distance keeps in progress.
 	TransitCount int
 	// MaySendBundles says that the leader may wait up to 5/4 of a round trip, until all members hold those requests.
@@ -89,6 +91,9 @@ type Monitor struct {
 	uncommitted      []decision
 	// slowestStep is the decaying maximum of measureStep.
 	slowestStep time.Duration
+	// queueLength is the result of measureQueue, and unproposedSince the arrival of the oldest own request without a proposal.
+	queueLength     int
+	unproposedSince time.Duration
 	// lateness is the used fraction of the budget.
 	lateness float64
 	// enteredAt is when the view began, and inheritsBudget says that its leader shares the budget of its predecessor.
@@ -159,7 +164,7 @@ func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	step := m.measureStep(c, elapsed)
 	m.slowestStep = max(m.slowestStep, min(step, maxStepDuration))
 	step = max(step, m.slowestStep)
-	proposalTime := c.RoundTrip + slowProposalStepCount*step + time.Duration(c.QueueLength)*queuedRequestAllowance + deadlineMargin
+	proposalTime := c.RoundTrip + slowProposalStepCount*step + time.Duration(m.measureQueue(c))*queuedRequestAllowance + deadlineMargin
 	votingTime := c.RoundTrip + slowVotingStepCount*step
 	proposalTime = max(proposalTime, minDeadline-votingTime)
 	votingTime += min(time.Duration(c.TransitCount)*transitAllowance, c.RoundTrip*2/3)
@@ -168,6 +173,16 @@ func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	}
 	doublingCount := max(0, m.viewChangeCount-c.MaxFaulty)
 	m.proposalDeadline, m.deadline = proposalTime<<doublingCount, (proposalTime+votingTime)<<doublingCount
+}
+
+// measureQueue omits the requests that arrive at a light load while the oldest still awaits its proposal. They do not delay
+// it, and at 2,000 a second they would extend a stalling leader's time as fast as it passes.
+func (m *Monitor) measureQueue(c Conditions) int {
+	unproposedSince := c.Now - c.OwnUnproposedDuration
+	if !c.IsLoadLight || unproposedSince != m.unproposedSince || c.QueueLength < m.queueLength {
+		m.queueLength, m.unproposedSince = c.QueueLength, unproposedSince
+	}
+	return m.queueLength
 }
 
 // measureStep returns the duration of the slowest current step that needs no leader: a write, a turn

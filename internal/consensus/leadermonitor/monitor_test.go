@@ -75,6 +75,14 @@ func (m *member) runSuccessor(viewCount uint64, entryDelay, latency time.Duratio
 	})
 }
 
+// runGrowingQueue leaves one request without a proposal, while 2,000 further ones arrive each second.
+func (m *member) runGrowingQueue(isLoadLight bool) {
+	m.IsLoadLight = isLoadLight
+	m.runFor(200*millisecond, func(elapsed time.Duration) {
+		m.WaitingSince, m.OwnUnproposedDuration, m.QueueLength = m.Now, elapsed, int(2*elapsed/millisecond)
+	})
+}
+
 func TestComplaints(t *testing.T) {
 	for _, test := range []struct {
 		name       string
@@ -118,6 +126,8 @@ func TestComplaints(t *testing.T) {
 			m.IsLeaderSilent = true
 			m.runIdle(time.Second)
 		}},
+		{"a queue that a stall fills", true, func(m *member) { m.runGrowingQueue(true) }},
+		{"a queue that load fills", false, func(m *member) { m.runGrowingQueue(false) }},
 		{"timely proposals", false, func(m *member) { m.runUnproposed(1000, 50*millisecond) }},
 		{"late proposals with timely decisions", true, func(m *member) { m.runUnproposed(10, 60*millisecond) }},
 		{"bundles excuse no late proposal", true, func(m *member) {

@@ -91,11 +91,11 @@ func (f *Frontend) ObserveDecision(batch *ordering.Batch) {
 	}
 }
 
-// ListUnproposed returns the window's requests that await a proposal. Under load it returns none, since those travel in bundles.
+// IsLoadLight reports whether distance and a stall explain the requests in progress.
+func (f *Frontend) IsLoadLight() bool { return f.isLoadLight() }
+
+// ListUnproposed returns the window's requests that await a proposal.
 func (f *Frontend) ListUnproposed() (unproposed []*ordering.Request) {
-	if !f.isLoadLight() {
-		return nil
-	}
 	for _, s := range f.forwarded {
 		if s.slot == 0 {
 			unproposed = append(unproposed, &s.Request)

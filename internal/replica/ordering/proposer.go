@@ -38,6 +38,7 @@ type ProposerConfig struct {
 		CountUnqueued() int
 		FindOldestWaiting(getGracePeriod func(*Request) time.Duration) (undecided, unproposed time.Duration)
 		ForwardAgain()
+		IsLoadLight() bool
 		ListUnproposed() []*Request
 	}
 	Bundles   *bundle.Exchange

@@ -15,6 +15,7 @@ func (idleFrontend) CountUnqueued() int { return 0 }
 func (idleFrontend) FindOldestWaiting(func(*Request) time.Duration) (undecided, unproposed time.Duration) {
 	return 0, 0
 }
+func (idleFrontend) IsLoadLight() bool          { return true }
 func (idleFrontend) ForwardAgain()              {}
 func (idleFrontend) ListUnproposed() []*Request { return nil }
 

@@ -17,9 +17,10 @@ import (
 const stalledBundleSpacing = 20 * time.Millisecond
 
 // broadcastStalled sends this member's unproposed requests to all members, once the oldest is past the deadline for its proposal.
+// Under load they travel in bundles anyway.
 func (p *Proposer) broadcastStalled(unproposedDuration time.Duration) {
 	now := p.Scheduler.Now()
-	if p.term.leader == 0 || unproposedDuration <= p.monitor.GetProposalDeadline() || now < p.nextStalledBundleAt {
+	if p.term.leader == 0 || unproposedDuration <= p.monitor.GetProposalDeadline() || now < p.nextStalledBundleAt || !p.Frontend.IsLoadLight() {
 		return
 	}
 	var stalled []*Request

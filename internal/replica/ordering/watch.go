@@ -214,6 +214,7 @@ func (p *Proposer) monitorLeader() {
 		WriteDuration:         p.Consensus.getWriteDuration(),
 		CommittedSlot:         p.Committer.GetView().Seal().Slot,
 		QueueLength:           p.Frontend.CountQueued(),
+		IsLoadLight:           p.Frontend.IsLoadLight(),
 		TransitCount:          p.Frontend.CountUnqueued(),
 		MaySendBundles:        now < p.bundleDelayEnd,
 		MaxIdleDuration:       2 * p.Executor.GetView().Parameters().HeartbeatInterval(),
