@@ -1,6 +1,7 @@
 package unixsocket
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strings"
@@ -37,7 +38,7 @@ func readStartTime(processID int) string {
 	// These are indexes among the fields that follow the command's name. See proc_pid_stat(5).
 	const stateIndex, startTimeIndex = 0, 19
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID)) // A failure leaves no fields.
-	fields := strings.Fields(string(status[strings.LastIndexByte(string(status), ')')+1:]))
+	fields := strings.Fields(string(status[bytes.LastIndexByte(status, ')')+1:]))
 	if len(fields) <= startTimeIndex || fields[stateIndex] == "Z" {
 		return ""
 	}

@@ -24,6 +24,8 @@ type headStorage struct {
 	// saved has the heads that a restart would find.
 	saved    ledger.Heads
 	isSaving bool
+	// syncedSize is that of the last checkpoint that this process has written. One from the start may be in an unsynced file.
+	syncedSize int64
 	// isRewriteDue is set if the file of heads must be written although no head has changed.
 	isRewriteDue bool
 	// requests has the oldest and the latest unacknowledged head of each peer, unverified. With only the latest, a
@@ -92,13 +94,12 @@ func (p *Publisher) repeatStorageRequest() {
 
 // continueStorage answers the requests and waits that the saved checkpoint satisfies, and starts a write for the others.
 func (p *Publisher) continueStorage() {
-	savedSize := ledger.GetHeadSize(p.saved.Published)
-	isSaveNeeded := slices.ContainsFunc(p.waiters, func(waiter storageWaiter) bool { return waiter.size > savedSize })
+	isSaveNeeded := slices.ContainsFunc(p.waiters, func(waiter storageWaiter) bool { return waiter.size > p.syncedSize })
 	for _, peer := range p.Peers.List() {
 		var unsaved []*schema.Head
 		isAcknowledged := false
 		for _, head := range p.requests[peer.ID] {
-			if head.Size <= savedSize {
+			if head.Size <= p.syncedSize {
 				isAcknowledged = true
 			} else if p.adoptHead(peer.ID, head) {
 				unsaved = append(unsaved, head)
@@ -106,7 +107,7 @@ func (p *Publisher) continueStorage() {
 			}
 		}
 		if isAcknowledged {
-			p.Peers.Send(peer.ID, &peermsg.CheckpointStored{Size: savedSize})
+			p.Peers.Send(peer.ID, &peermsg.CheckpointStored{Size: p.syncedSize})
 		}
 		if len(unsaved) > 0 {
 			p.requests[peer.ID] = unsaved
@@ -114,7 +115,8 @@ func (p *Publisher) continueStorage() {
 			delete(p.requests, peer.ID)
 		}
 	}
-	if isSaveNeeded {
+	if isSaveNeeded && !p.isSaving {
+		p.RequestRewrite()
 		p.SaveHeads()
 	}
 	p.finishWaiters()
@@ -136,7 +138,7 @@ func (p *Publisher) finishWaiters() {
 }
 
 func (p *Publisher) isStoredAtQuorum(size int64) bool {
-	isSaved := ledger.GetHeadSize(p.saved.Published) >= size
+	isSaved := p.syncedSize >= size
 	if !p.mayRequestStorage() {
 		return isSaved
 	}
@@ -169,7 +171,7 @@ func (p *Publisher) SaveHeads() {
 	var err error
 	p.Scheduler.Go(sched.Urgent, func() { err = p.Ledger.SaveHeads(heads) }, func() {
 		if p.isSaving = false; !p.StopOnError(err) {
-			p.saved = *heads
+			p.saved, p.syncedSize = *heads, ledger.GetHeadSize(heads.Published)
 			p.continueStorage()
 		}
 	})
