@@ -191,6 +191,9 @@ func (f *Frontend) ObserveReplay() {
 // completeLogged looks in the log for the control requests, and for the oldest maxCount others of the window.
 func (f *Frontend) completeLogged(maxCount int) {
 	for _, s := range slices.Concat(f.forwarded[:min(len(f.forwarded), maxCount)], f.control) {
+		if s.slot > f.Executor.GetSlot() { // ObserveExecution will find it.
+			continue
+		}
 		if index, logged := f.Executor.GetView().FindRequest(&s.Verified); logged {
 			f.completion.addExecuted(s, index)
 		}
