@@ -71,3 +71,9 @@ So a leader that has sealed the last slot now looks only for a request that it k
 
 Nothing depends on that lookup for safety. Execution adds no entry for a logged request, and charges it to its sender. A faulty member could already make the leader propose requests that are refused, within the same allowance,
 so it gains no work and cannot depose the leader (`TestReplayedBundlesAddNoEntryAndDeposeNoLeader`).
+
+## The hosts of a slow relay
+
+A relay's decline had one figure, which said both how long a wait is normal and when to ask again. Late in a burst the first is long, so a slow relay's hosts asked their other relay only every 10 to 15 s, although that was idle.
+The decline's reason now names a second figure, two thirds of the time until the backlog ends. An older host ignores it. In `TestHostMovesToItsOtherRelayWhenThatHasDrained` a host moves within 2 s of that end, where it took up to 15.
+The gain in a real burst is not measured, since it needs a slow machine.

@@ -85,14 +85,14 @@ func (f *forwarder) isLoaded(r *forwardedRequest) bool {
 	return f.window.getLoad(r.account) >= maxLightLoad || now < f.slowUntil && now >= f.fastUntil
 }
 
-// estimateWait returns how long the backlog delays a host's first result. A host sends a second required copy of a request that has
-// waited much longer at its other relay.
-func (f *forwarder) estimateWait() time.Duration {
+// declineHedge names how long the backlog delays a host's first result, and when it ends. A host asks again then, and sends a
+// second required copy of a request that has waited much longer at its other relay.
+func (f *forwarder) declineHedge() *schema.Refusal {
 	if f.window.queuedCount == 0 {
-		return maxLightLatency
+		return protocol.DeclineHedge(maxLightLatency, maxLightLatency)
 	}
 	drainTime := max(f.latency, maxLightLatency) * time.Duration(1+f.window.queuedCount/f.window.capacity)
-	return max(drainTime, f.queueingDelay)
+	return protocol.DeclineHedge(max(drainTime, f.queueingDelay), max(drainTime/3*2, maxLightLatency)) // A host adds up to half.
 }
 
 func (f *forwarder) observeCommit(arrivedAt, sentAt time.Duration) {
@@ -137,7 +137,7 @@ func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 		c.Refuse(schema.Refuse(schema.Malformed, "call %d is still pending", c.CallID))
 	case message.IsHedge && f.isLoaded(r):
 		f.stats.Declined++
-		c.Refuse(protocol.RefuseFor(f.estimateWait(), schema.Overloaded, "the relay is loaded, and takes no hedge"))
+		c.Refuse(f.declineHedge())
 	case !f.backlog.Reserve(r.account, r.getCharge(), maxBacklogBytes):
 		f.stats.Declined++
 		c.Refuse(protocol.RefuseFor(time.Second, schema.Overloaded, "the relay has a backlog of %d requests, and the host's share is full", f.window.queuedCount))

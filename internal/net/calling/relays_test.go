@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 // A laggingScheduler runs each timer lag late.
@@ -58,4 +59,29 @@ func TestRequestDoesNotWaitForDialsBesideAWorkingRelay(t *testing.T) {
 	f.startRequests(1)
 	f.requireResults(1, roundTrip+commitLatency)
 	f.expectBetween("dials of the preferred relay", relays[0].Key.dialCount, 1, 1)
+}
+
+// The host's relay is slow. The other one has a backlog until drainedAt, in which a long wait is normal.
+func TestHostMovesToItsOtherRelayWhenThatHasDrained(t *testing.T) {
+	const drainedAt, requestCount = 30 * time.Second, 10
+	for seed := range uint64(20) {
+		f := &fixture{T: t}
+		slow := &replica{state: calling.Connected, behaviour: discardAttempt, pending: map[*attempt]bool{}}
+		other := &replica{state: calling.Connected, pending: map[*attempt]bool{}, behaviour: func(f *fixture, a *attempt) {
+			if remaining := drainedAt - f.Now(); remaining > 0 {
+				f.finishAttempt(a, protocol.DeclineHedge(max(remaining, f.Now()), max(remaining/3*2, time.Second)))
+			} else {
+				serveAfter(commitLatency)(f, a)
+			}
+		}}
+		f.caller = calling.New(calling.Config[*replica]{
+			Scheduler: &f.Virtual, Random: rand.New(rand.NewPCG(seed, 2)), SilenceTimeout: 750 * time.Millisecond,
+			GetConnectionState: func(r *replica) calling.ConnectionState { return r.state }, Disconnect: func(*replica) {},
+		}, []calling.Replica[*replica]{{Key: slow}, {Key: other, Rank: 1}}, 1)
+		f.startRequests(requestCount)
+		f.RunFor(drainedAt)
+		f.expectBetween("declined attempt count", other.optionalCount, 1, 7)
+		f.expectEqual("required attempt count of the other relay", other.requiredCount, 0)
+		f.requireResults(requestCount, 2*time.Second)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/backoff"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -21,7 +22,7 @@ const (
 
 	// A replica gets no retry for the RetryAfter of its refusal, between minTimeout and maxRetryDelay.
 	maxRetryDelay = 2 * time.Second
-	// A relay has thousands of hosts, so its RetryAfter delays their optional attempts by up to maxRelayDeclineDelay.
+	// A relay has thousands of hosts, so its backlog delays their optional attempts until its end, by up to maxRelayDeclineDelay.
 	maxRelayDeclineDelay = 10 * time.Second
 	// stallTimeout separates the samples of a draining backlog, and the attempts of a redundant call beyond f+1.
 	stallTimeout = 5 * time.Second
@@ -241,7 +242,7 @@ func (c *Caller[K]) recordFailure(r *replicaState[K], err error, isOptional, isR
 		c.abandonReplica(r, err, faultPenalty)
 	case refusal != nil && isOptional:
 		if c.config.SilenceTimeout > 0 {
-			delay = min(max(refusal.RetryAfter, delay), maxRelayDeclineDelay)
+			delay = min(max(protocol.GetHedgeDelay(refusal), minTimeout), maxRelayDeclineDelay)
 		}
 		next.optionalRetryAt = now + c.drawDelay(delay)
 	default:

@@ -20,6 +20,23 @@ func IsForwarded(refusal *schema.Refusal) bool {
 	return strings.HasPrefix(refusal.Reason, forwardedPrefix)
 }
 
+const hedgeDelayPrefix = "the relay is loaded, and takes no hedge for "
+
+// DeclineHedge returns a relay's refusal of a hedge. A request may normally wait there for wait, and the host should offer the next after hedgeDelay.
+func DeclineHedge(wait, hedgeDelay time.Duration) *schema.Refusal {
+	return RefuseFor(wait, schema.Overloaded, "%s%v", hedgeDelayPrefix, hedgeDelay.Round(time.Millisecond))
+}
+
+// GetHedgeDelay returns the hedgeDelay of DeclineHedge, or the RetryAfter of any other refusal.
+func GetHedgeDelay(refusal *schema.Refusal) time.Duration {
+	text, hasPrefix := strings.CutPrefix(refusal.Reason, hedgeDelayPrefix)
+	hedgeDelay, err := time.ParseDuration(text)
+	if !hasPrefix || err != nil {
+		return refusal.RetryAfter
+	}
+	return hedgeDelay
+}
+
 const prunedPrefix = "the request has already committed at index "
 
 // RefusePruned returns the answer to a committed request whose entry is pruned. Its code must not be one on which the
