@@ -102,6 +102,9 @@ func (d *Detector) RecordRows(rows []protocol.HeartbeatRow) []protocol.Heartbeat
 	now := d.config.Scheduler.Now()
 	clock, acks := d.clockOrigin.Add(now), make([]protocol.HeartbeatAck, len(rows))
 	for position := range rows {
+		if position%prefetchRowCount == 0 {
+			d.tracker.prefetchRows(rows[position:min(position+prefetchRowCount, len(rows))])
+		}
 		acks[position] = d.tracker.recordRow(now, clock, &rows[position])
 	}
 	return acks

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/names/heartbeat"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -69,5 +70,19 @@ func BenchmarkLargeFleet(b *testing.B) {
 				step()
 			}
 		})
+	}
+}
+
+// BenchmarkRowsOfLargeFleet records columns of 100 valid rows of random hosts.
+func BenchmarkRowsOfLargeFleet(b *testing.B) {
+	f, _ := newLargeFixture()
+	f.clockOrigin = new(heartbeat.Clock)
+	rows := make([]protocol.HeartbeatRow, largeFleetSize)
+	for position, index := range rand.New(rand.NewPCG(3, 4)).Perm(largeFleetSize) {
+		rows[position] = new(heartbeat.Key).CreateRow(f.tracker.slots[index].selectors[0], f.clockOrigin.Add(f.clock.Now()))
+	}
+	b.ResetTimer()
+	for count := 0; count < b.N; count += 100 {
+		f.RecordRows(rows[count%largeFleetSize:][:100])
 	}
 }

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/lomafreight/septet/internal/names/heartbeat"
@@ -147,6 +148,29 @@ func (t *tracker) addHost(publicKey schema.PublicKey, key *heartbeat.Key) *track
 	}
 	host.incarnationCount++
 	return host
+}
+
+// prefetchRowCount rows have their slots, hosts and keys loaded together.
+const prefetchRowCount = 32
+
+// prefetchRows loads what recordRow reads into the processor's cache. Each loop is short, so that its cache misses overlap.
+func (t *tracker) prefetchRows(rows []protocol.HeartbeatRow) {
+	slots, hosts := make([]*slot, 0, prefetchRowCount), make([]*trackedHost, 0, prefetchRowCount)
+	for position := range rows {
+		if index, found := t.indexes[heartbeat.GetSelector(&rows[position])]; found {
+			slots = append(slots, &t.slots[index])
+		}
+	}
+	var loaded byte
+	for _, s := range slots {
+		hosts, loaded = append(hosts, s.host), loaded|byte(s.heardAt)
+	}
+	for _, host := range hosts {
+		if host.key != nil {
+			loaded |= host.key[0] | byte(host.activeStep)
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // recordRow counts a valid and current row from its date, since it may have been withheld. It returns the
