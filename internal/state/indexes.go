@@ -28,7 +28,8 @@ type indexes struct {
 	ownedKeys keyStore
 
 	*recordCache
-	services serviceIndex
+	services       serviceIndex
+	recentRequests recentRequests
 	// prefetchKeys is the buffer of prefetchRecords.
 	prefetchKeys [maxKeysPerRequest * prefetchCount]trie.Key
 

@@ -104,6 +104,7 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	t.entries, t.outcomes = make([][]byte, 0, len(requests)+1), make([]Outcome, len(requests))
 	t.names = slices.Grow(t.names, len(requests))
 	t.beginSlot(proposer, time)
+	t.indexes.recentRequests.addRequests(t.base.logSize, requests, t.indexes.timers.length)
 	for i := range requests {
 		if i%prefetchCount == 0 && len(requests) >= prefetchCount/2 {
 			prefetchRecords(t.records, t.indexes, requests[i:min(i+prefetchCount, len(requests))])
@@ -167,7 +168,7 @@ func (t *transaction) storeSingletons() {
 func (t *transaction) buildView() *View {
 	return &View{
 		origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex() + 1, endpointCount: t.indexes.services.endpointCount,
-		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes, hasUnloggedControl: t.hasUnloggedControl,
+		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes, recentRequests: t.indexes.recentRequests, hasUnloggedControl: t.hasUnloggedControl,
 	}
 }
 

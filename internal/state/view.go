@@ -26,6 +26,8 @@ type View struct {
 	// revokedIndexes and hasUnloggedControl describe the batch, and are no part of the state.
 	revokedIndexes     []int64
 	hasUnloggedControl bool
+	// recentRequests is no part of the state either, and is empty in a restored View.
+	recentRequests recentRequests
 }
 
 // HasUnloggedControl reports whether the batch has begun a lossless recovery with another control record than that of the kept log.
@@ -95,7 +97,7 @@ func (t *transaction) checkRequest(request *VerifiedRequest) *schema.Refusal {
 // FindRequest returns the index of the entry that has the ID of request. An entry is found at
 // least until the log's age passes the request's expiry.
 func (v *View) FindRequest(request *VerifiedRequest) (index int64, found bool) {
-	if request.Request == nil {
+	if request.Request == nil || !v.recentRequests.mayBeLogged(request) {
 		return 0, false
 	}
 	var target instance
