@@ -29,7 +29,7 @@ func recoverWithoutSizes(t *testing.T, cluster *harness.Cluster, mirrorPath stri
 	allReplicas := []int{1, 2, 3, 4, 5, 6, 7}
 	cluster.KillReplicas()
 	for _, number := range allReplicas {
-		for _, name := range []string{keystore.LogSizeFileName, "data-mark"} {
+		for _, name := range []string{keystore.LogSizeFileName, keystore.RecordFileName, "data-mark"} {
 			harness.Check(t, os.RemoveAll(cluster.Path(devcluster.ReplicaName(number), "keys", name)))
 		}
 	}
