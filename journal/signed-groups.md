@@ -77,3 +77,8 @@ so it gains no work and cannot depose the leader (`TestReplayedBundlesAddNoEntry
 A relay's decline had one figure, which said both how long a wait is normal and when to ask again. Late in a burst the first is long, so a slow relay's hosts asked their other relay only every 10 to 15 s, although that was idle.
 The decline's reason now names a second figure, two thirds of the time until the backlog ends. An older host ignores it. In `TestHostMovesToItsOtherRelayWhenThatHasDrained` a host moves within 2 s of that end, where it took up to 15.
 The gain in a real burst is not measured, since it needs a slow machine.
+
+## A full batch waits for nothing
+
+A batch has at most 1 MiB, which is about 2,650 renewals, and the next followed after 60 ms. That bounded any cluster at 44,000 a second, and at less when the leader's timers were late.
+The leader now proposes at once if its pool holds as many requests as the last large batch had.

@@ -86,3 +86,19 @@ func TestLargeBatchHoldsBackOnlyUnwatchedRequests(t *testing.T) {
 		t.Errorf("a watched request is due at %v, and at %v behind an undecided slot, expected at once and at %v", idle, busy, p.nextProposal)
 	}
 }
+
+func TestFullBatchIsProposedWithoutDelay(t *testing.T) {
+	f := newExecutorFixture(t)
+	p, now := f.newBackup(), f.Clock.Now()
+	for number := range 2 * minUnheldRequests {
+		p.delayNextProposal(2 * minUnheldRequests)
+		if dueAt := p.getProposalTime(true); dueAt <= now {
+			t.Fatalf("a pool of %d requests is due at %v, expected after %v", number, dueAt, now)
+		}
+		p.pool.Add(3, schema.Hash{byte(number), byte(number >> 8)}, nil, nil, false)
+	}
+	p.delayNextProposal(2 * minUnheldRequests)
+	if dueAt := p.getProposalTime(true); dueAt > now {
+		t.Errorf("a pool as large as the last batch is due at %v, expected %v", dueAt, now)
+	}
+}

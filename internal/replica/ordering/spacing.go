@@ -49,6 +49,8 @@ func (p *Proposer) delayNextProposal(requestCount int) {
 	now := p.Scheduler.Now()
 	p.nextProposal, p.holdEnd = now+computeSpacing(p.commitLatency, p.Consensus.GetQuorumRoundTrip()), now
 	switch {
+	case requestCount >= minUnheldRequests && p.pool.Len() >= requestCount: // The next batch is full, so no delay enlarges it.
+		p.nextProposal = now
 	case !p.isDrainingStall():
 		p.holdEnd += computeHold(requestCount, p.monitor.GetDeadline())
 	case requestCount >= minStallBatch:
