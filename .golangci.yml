@@ -82,6 +82,7 @@ linters:
           deny: *module
           allow:
             - github.com/lomafreight/septet/internal/base
+            - github.com/lomafreight/septet/internal/crypto/curve
             - github.com/lomafreight/septet/internal/net
             - github.com/lomafreight/septet/internal/state/trie
             - github.com/lomafreight/septet/internal/state/nametrie

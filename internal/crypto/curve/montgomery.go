@@ -1,7 +1,7 @@
 package curve
 
 import (
-	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // CIRCL deprecates X25519 itself, on which the heartbeat keys of deployed hosts depend.
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
