@@ -15,6 +15,19 @@ although the bulk lane needs about 12 µs for a certificate. Each certificate wa
 
 Targets that have overflowed into the bulk lane are no backlog in the first row's sense. Otherwise one overflow at peak churn would keep the lane closed.
 
+## With real processes
+
+These are the first issuances of 100,000 certificates from 10,000 hosts in [the runs of the stalled signers](stalled-signers.md#with-real-processes). They last only 6 s, and the lane takes about half a second to close.
+
+| | Old issuer | New issuer |
+|---|---|---|
+| Targets in FROST3 sessions, thousands | 47, 41, 35 | 13, 11, 10 |
+| A replica's mean processor time, s | 15.7, 12.4, 11.2 | 11.2, 11.0, 10.5 |
+| Time, s | 8.4, 6.9, 6.0 | 6.3, 6.3, 6.0 |
+| Median from execution to reply, ms | 193 to 222 | 199 to 215 |
+
+Other tenants disturbed the first two old runs, so the gain is about 6% of the processor time. Hand-offs are short on one machine, so these runs do not test the parallel jobs or the larger pools.
+
 ## Costs
 
 - Beside a backlog, quiet hosts overtake it only up to 500 signatures a second at each coordinator, or 3,500 in all. Peak churn needs 220 at each, since a loaded replica takes no copies.

@@ -62,6 +62,26 @@ The tables above precede the last rule: a pause then counted only in a member's 
 
 So liars gain up to 17 ms at p99 on noisy machines, where they may now pause twice as much as a correct member. With little noise, one long pause still displaces a near member for a minute.
 
+## With real processes
+
+    bin/septet-fleet large --hosts 10000 --instances 100000 --relays 9 --resolvers 100 --duration 8s churn@10 faulty-churn@10
+
+e7994b54 alternated with the same commit with the issuer of 8ae55878, on one 32-core AMD EPYC VM. Both had a temporary trace of each request. So the figures include [the changes for bursts](signing-in-a-burst.md) and the aggregation on the loop.
+Other tenants disturbed the first two runs of the old issuer most. Times are in ms.
+
+| | Old issuer | New issuer |
+|---|---|---|
+| Healthy: p50 | 200, 208, 178 | 178, 174, 176 |
+| Healthy: p99 | 265, 240, 221 | 209, 213, 219 |
+| Healthy, the two small sites: median from execution to reply | 37 and 11, 39 and 38, 38 and 8 | 7 and 8, 7 and 9, 8 and 9 |
+| Two leaders paused: the longest from execution to reply, in the second around the fault | 324, 327, 324 | 135, 116, 119 |
+| The same for the requests that the stall has held | 183, 179, 171 | 100, 93, 84 |
+| The longest from arrival to execution | 504, 557, 498 | 565, 561, 560 |
+| p99 of the faulty phase, which is 8 s long | 621, 604, 520 | 587, 575, 570 |
+
+The old issuer kept choosing a paused member for half a second after the fault, which the simulator had not shown. **The faulty phase's p99 did not improve beyond its spread.** The view change decides it, and that was
+60 ms longer in all three new runs and in one old one. I found no mechanism by which signing lengthens it, and in the simulator it does not.
+
 ## What failed
 
 - **Repetition alone** (middle column) ran out of credit in the leader's site, whose signers normally answer after 62 to 70 ms. A quarter of the sessions were repeated, and after the fault some waited 4 s for their expiry.
