@@ -22,6 +22,9 @@ these grow with the number of hosts or the size of the state:
 | Hosts and incarnations in blocks, keys in an array, and the index of leases by digest, cc40b0e7 | Processor ms of one collection, below | 153, 211 | 27, 25 |
 | Prefetch the author's records in two rounds, bae485cb | Dry runs, µs for each fifth request, below | 5.0, 7.8 | 3.8, 5.6 |
 | Both of those | All of the benchmark, µs | 24.2, 24.9 | 21.2, 20.0 |
+| Prefetch the slots and keys of a column's heartbeats | `liveness.BenchmarkRowsOfLargeFleet`, µs of the event loop for each row, three times in turn | 1.38, 1.23, 1.28 | 0.64, 0.60, 0.59 |
+| A filter of the recent requests, cc52d1c8 | Walks of the trie on the event loop for a request that is not logged; not timed | 2 | 0 |
+| The fleet's summary prefetches each subtree once | ms for a million leaves, three times in turn | 167, 148, 158 | 114, 122, 120 |
 | [Field arithmetic with AVX-512](wide-field.md) | A request's own signature, µs | 14 | 5 to 6 |
 
 The pairs are a first issuance and a renewal, with both commits running at the same time on two cores each of a shared AMD EPYC VM:
@@ -34,6 +37,10 @@ The queues now [keep a group together](signed-groups.md) too, and the cache cove
 
 **The collector's** cost is for each pointer into a span that it has not touched recently. A host had 14 of those, to small objects that were allocated between garbage.
 The blocks never reuse a slot, so a pointer to a removed record stays valid, and the cache empties itself when most slots are dead.
+
+**The filter.** The event loop asks whether a request is logged when it enters a window, a pool or a watch. At peak churn those walks were 1.3 of the leader's 9.0 s on its loop, since another core has
+just written the top of the trie. An entry cannot precede the log size that its request claims. So a Bloom filter of the IDs that have run since some earlier size proves absence, and
+any other answer comes from the trie. Execution does not use it.
 
 ## What did not pay
 

@@ -99,9 +99,10 @@ func (s *FleetSummary) trimOverdue() {
 
 // countHosts returns the datacenters in the order of their names.
 func (v *View) countHosts() []DatacenterHosts {
-	counts := map[string]DatacenterHosts{}
+	counts, record := map[string]DatacenterHosts{}, new(host)
 	v.records.Subtree(kindHost.prefix()).VisitValues(func(value []byte) {
-		record := decodeRecord[host](value)
+		*record = host{}
+		decodeInto(record, value)
 		count := counts[record.Datacenter]
 		switch count.Name = record.Datacenter; {
 		case record.Revoked:
