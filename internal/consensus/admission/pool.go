@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/lomafreight/septet/schema"
@@ -116,13 +116,24 @@ func (p *Pool) TakeBatch(maxRequests, maxBytes int, selectLimited Selector) [][]
 	taken, usedBytes := p.takeEntries(&p.urgent, nil, maxRequests/2, maxBytes/2, selectLimited)
 	urgentCount := len(taken)
 	taken, _ = p.takeEntries(&p.normal, taken, maxRequests, maxBytes-usedBytes, selectLimited)
-	slices.SortStableFunc(taken[urgentCount:], func(a, b *poolEntry) int { return cmp.Compare(a.windows[0].sender, b.windows[0].sender) })
+	groupBySender(taken[urgentCount:])
 	p.proposed = append(p.proposed, taken...)
 	requests := make([][]byte, len(taken))
 	for i, entry := range taken {
 		requests[i] = entry.request
 	}
 	return requests
+}
+
+// groupBySender sorts taken entries by their senders, stably. Senders are few, so it needs no comparison of entries.
+func groupBySender(entries []*poolEntry) {
+	bySender := map[schema.MemberID][]*poolEntry{}
+	for _, entry := range entries {
+		bySender[entry.windows[0].sender] = append(bySender[entry.windows[0].sender], entry)
+	}
+	for _, sender := range slices.Sorted(maps.Keys(bySender)) {
+		entries = entries[copy(entries, bySender[sender]):]
+	}
 }
 
 // TakeFirst removes and returns the first waiting request that isSelected accepts, urgent ones first, or

@@ -7,6 +7,7 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/crypto/batchhash"
 	"github.com/lomafreight/septet/internal/log/ledger"
+	"github.com/lomafreight/septet/internal/replica/bundle"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -21,6 +22,9 @@ type Batch struct {
 	time     schema.Timestamp
 	requests []*Request
 	Digests  []schema.Hash // of each request's encoding
+	// locations and encodings are parallel to requests. The leader sets them once for all recipients of its proposal.
+	locations []bundle.Location
+	encodings [][]byte
 	// err is errVerifying or errInvalidRequest until every request has its result.
 	err     error
 	decided bool

@@ -34,12 +34,14 @@ func (c *Consensus) compactProposal(recipient schema.MemberID, vote *pbft.Vote) 
 	if batch == nil {
 		return nil
 	}
-	locations := make([]bundle.Location, len(batch.requests))
-	for i, r := range batch.requests {
-		locations[i] = r.location
+	if batch.locations == nil {
+		batch.locations, batch.encodings = make([]bundle.Location, len(batch.requests)), ListEncodings(batch.requests)
+		for i, r := range batch.requests {
+			batch.locations[i] = r.location
+		}
 	}
-	content := &state.Batch{Proposer: batch.proposer, Time: batch.time, Requests: ListEncodings(batch.requests)}
-	return c.Bundles.CompactProposal(recipient, vote, content, locations)
+	content := &state.Batch{Proposer: batch.proposer, Time: batch.time, Requests: batch.encodings}
+	return c.Bundles.CompactProposal(recipient, vote, content, batch.locations)
 }
 
 // ReceiveCompact is Receive for a compact proposal. It expands only one that the core awaits, since

@@ -23,6 +23,8 @@ type executedSlot struct {
 	view *state.View
 	// digests omits the requests that a limit of the batch has refused, so that members time those under the next leader.
 	digests []schema.Hash
+	// refusedDigests is the part of digests that was refused. The others are in the log.
+	refusedDigests []schema.Hash
 }
 
 // isExecutable reports whether this member expects a proposal of the request to add an entry. Sender is charged
@@ -41,7 +43,7 @@ func (p *Proposer) isExecutable(sender schema.MemberID, r *Request, expiryMargin
 		if isCostly && refusal != nil && !r.isCharged {
 			p.waste.ChargeCostlySender(now, sender)
 		}
-		r.checkedForSlot, r.isExecutable = nextSlot, refusal == nil && !p.Executor.IsLogged(r) && !p.isRecentlyExecuted(r.Digest)
+		r.checkedForSlot, r.isExecutable = nextSlot, refusal == nil && !p.Executor.IsLogged(r) && !p.isRecentlyRefused(r.Digest)
 	}
 	return r.isExecutable
 }
@@ -63,6 +65,10 @@ func (p *Proposer) getGracePeriod(r *Request) time.Duration {
 
 func (p *Proposer) isRecentlyExecuted(digest schema.Hash) bool {
 	return slices.ContainsFunc(p.recentSlots, func(slot executedSlot) bool { return slices.Contains(slot.digests, digest) })
+}
+
+func (p *Proposer) isRecentlyRefused(digest schema.Hash) bool {
+	return slices.ContainsFunc(p.recentSlots, func(slot executedSlot) bool { return slices.Contains(slot.refusedDigests, digest) })
 }
 
 // takeBatch returns false if this leader must hold its pool, since it is paced.
@@ -133,5 +139,11 @@ func (p *Proposer) recordExecutedSlot(batch *Batch, executed *ledger.Batch) {
 			}
 		}
 	}
-	p.recentSlots = append(slices.Delete(p.recentSlots, 0, max(0, len(p.recentSlots)-pipelineDepth)), executedSlot{executed.View, digests})
+	var refusedDigests []schema.Hash
+	for index, outcome := range executed.Outcomes {
+		if outcome.Refusal != nil && !outcome.ExceedsBatchLimit {
+			refusedDigests = append(refusedDigests, batch.Digests[index])
+		}
+	}
+	p.recentSlots = append(slices.Delete(p.recentSlots, 0, max(0, len(p.recentSlots)-pipelineDepth)), executedSlot{executed.View, digests, refusedDigests})
 }
