@@ -97,7 +97,7 @@ forward and time them. Under load they do so only for control operations, and fo
 Time during which any request is past a deadline is **lateness**, and so is a missing heartbeat. A member complains once
 lateness adds up to one proposal deadline, or ten slow steps if that is more; that budget refills in 30 s. It also complains once a request of its own, outside a bundle, has had no proposal for a deadline and a budget; [for a deadline alone](view-change-latency.md) if the leader is unusually silent, or has inherited both the request and a spent budget. With sites 20 ms apart a
 leader that stalls is replaced after about 110 ms. A view ends on f+1 complaints. After more than f view changes in quick
-succession the deadlines double with each. The first f of those leaders share one budget, which [bounds what they can add](latency-bound.md).
+succession the deadlines double with each. The first f of those leaders share one budget for two deadlines, which [bounds what they can add](latency-bound.md).
 
 | Observation | Reaction |
 |---|---|

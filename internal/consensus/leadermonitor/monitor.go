@@ -127,6 +127,10 @@ func (m *Monitor) Tick(c Conditions) {
 	}
 	m.viewChangeCount = min(m.viewChangeCount, c.MaxFaulty+maxDoublings)
 	m.updateDeadline(c, elapsed)
+	// By now the requests of the predecessor's stall are decided, so a budget of its own lets the successor add nothing to them.
+	if m.inheritsBudget && c.Now > m.enteredAt+2*m.deadline && c.Now >= m.complaintEnd {
+		m.inheritsBudget, m.lateness = false, 0
+	}
 
 	budget := max(m.proposalDeadline, budgetStepCount*m.slowestStep)
 	if !c.IsCatchingUp && !c.MaySendBundles && m.hasStoppedProposing(c, budget) {

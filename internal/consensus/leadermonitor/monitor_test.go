@@ -112,6 +112,17 @@ func TestComplaints(t *testing.T) {
 		{"a first successor that omits a stalled request", true, func(m *member) { m.runSuccessor(1, m.RoundTrip/2, 80*millisecond) }},
 		{"a first successor that waits for late members", false, func(m *member) { m.runSuccessor(1, m.RoundTrip/2, 70*millisecond) }},
 		{"a first successor that waits for no member", true, func(m *member) { m.runSuccessor(1, 0, 70*millisecond) }},
+		{"a first successor that is late at once", true, func(m *member) {
+			m.runSuccessor(1, 0, 0)
+			m.OwnUnproposedDuration = 0
+			m.runRequest(100 * millisecond)
+		}},
+		{"a first successor that is late after a timely start", false, func(m *member) {
+			m.runSuccessor(1, 0, 0)
+			m.OwnUnproposedDuration = 0
+			m.runRequests(3, 80*millisecond, 0)
+			m.runRequest(100 * millisecond)
+		}},
 		{"a second successor has its own budget", false, func(m *member) { m.runSuccessor(2, 0, 120*millisecond) }},
 		{"a slow write excuses a missing proposal", false, func(m *member) {
 			m.runWrite(40 * millisecond)
