@@ -17,6 +17,8 @@ const (
 	// A new leader proposes the requests of the stall at once, in batches of a targetDepth-th of them and at least
 	// minStallBatch. The oldest are then signed while the others execute. See journal/view-change-latency.md.
 	minStallBatch = 200
+	// The first of those batches commits after about stallRoundTripCount round trips.
+	stallRoundTripCount = 3
 )
 
 // computeSpacing returns the time between two proposals that are in flight together.
@@ -55,6 +57,8 @@ func (p *Proposer) delayNextProposal(requestCount int) {
 		p.holdEnd += computeHold(requestCount, p.monitor.GetDeadline())
 	case requestCount >= minStallBatch:
 		p.nextProposal = now
+	case p.termSlotCount >= targetDepth: // The remaining slots must last until the first has committed.
+		p.nextProposal = max(p.nextProposal, now+stallRoundTripCount*p.Consensus.GetMinQuorumRoundTrip()/(pipelineDepth-targetDepth))
 	}
 }
 
