@@ -2,10 +2,12 @@ package state
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
+	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -167,10 +169,17 @@ func (t *transaction) changeLayout(name string, skipped schema.InstanceName, pre
 	if previous == next {
 		return
 	}
-	for _, other := range t.indexes.services.listInstances(t.records, name) {
-		if other.Name != skipped {
-			owner, _ := loadHost(t.records, other.Host)
-			t.rewrittenLeafCount += t.replaceLeaves(name, owner.Datacenter, other, previous, other, next)
+	for others := range slices.Chunk(t.indexes.services.listInstances(t.records, name), prefetchCount) {
+		ownerKeys := make([]trie.Key, len(others))
+		for i, other := range others {
+			ownerKeys[i] = kindHost.nameKey(other.Host)
+		}
+		t.records.PrefetchValues(slices.Clone(ownerKeys))
+		for i, other := range others {
+			if other.Name != skipped {
+				owner, _ := loadRecord[host](t.records, ownerKeys[i])
+				t.rewrittenLeafCount += t.replaceLeaves(name, owner.Datacenter, other, previous, other, next)
+			}
 		}
 	}
 }

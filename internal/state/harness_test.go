@@ -216,7 +216,7 @@ func (h *harness) replayInStages(before *View) {
 		machine.indexes.addRecords(chunk.records)
 		h.replayer = machine.NewReplayer()
 	}
-	group := h.replayer.Execute(before.PrepareReplay(before.logSize, [][][]byte{h.last.Entries}, SkipSignatures))
+	group, _ := h.replayer.Execute(before.PrepareReplay(before.logSize, [][][]byte{h.last.Entries}, SkipSignatures))
 	for part := range ReplayPartCount {
 		h.replayer.UpdatePart(part, group)
 	}

@@ -182,7 +182,8 @@ func (h *harness) replayHistoryInGroups(random *rand.Rand) {
 	var groups []*ReplayGroup
 	for len(batches) > 0 {
 		length := 1 + random.IntN(min(len(batches), 100))
-		groups, batches = append(groups, replayer.Execute(batches[:length])), batches[length:]
+		group, rest := replayer.Execute(batches[:length])
+		groups, batches = append(groups, group), batches[length-len(rest):]
 	}
 	for part := range ReplayPartCount {
 		for _, group := range groups {

@@ -142,7 +142,7 @@ type Replayer struct {
 // A ReplayGroup is consecutive batches on their way through a Replayer.
 type ReplayGroup struct {
 	batches []SealedBatch
-	// steps is parallel to the batches before the first that failed, with err.
+	// steps is parallel to the batches before the first that failed, with err, or that Execute has left.
 	steps   []replayStep
 	err     error
 	updates [ReplayPartCount]updateList
@@ -174,9 +174,13 @@ func (m *Machine) NewReplayer() *Replayer {
 	}
 }
 
-// Execute is the first stage. It checks everything in the next batches but the roots.
-func (r *Replayer) Execute(batches []SealedBatch) *ReplayGroup {
-	group := &ReplayGroup{batches: batches, steps: make([]replayStep, 0, len(batches))}
+// A group ends after maxUnrequestedChanges, since it holds all of its updates until the last stage. A run of
+// batches without requests can withdraw every endpoint of the fleet.
+const maxUnrequestedChanges = 1 << 15
+
+// Execute is the first stage. It checks everything but the roots in the next batches, and returns those that it has left for the next group.
+func (r *Replayer) Execute(batches []SealedBatch) (group *ReplayGroup, rest []SealedBatch) {
+	group = &ReplayGroup{batches: batches, steps: make([]replayStep, 0, len(batches))}
 	requestCount := 0
 	for i := range batches {
 		requestCount += len(batches[i].requests)
@@ -185,7 +189,11 @@ func (r *Replayer) Execute(batches []SealedBatch) *ReplayGroup {
 		group.updates[part] = make(updateList, 0, requestCount+requestCount/8)
 	}
 	r.records.startGroup(group, 2*requestCount)
+	start := r.executed
 	for i, prefetchEnd := 0, 0; i < len(batches) && r.executed != nil; i++ {
+		if r.executed.unrequestedChangeCount-start.unrequestedChangeCount >= maxUnrequestedChanges {
+			return group, batches[i:]
+		}
 		if i >= prefetchEnd {
 			prefetchEnd = i + r.prefetchSmallBatches(batches[i:])
 		}
@@ -198,7 +206,7 @@ func (r *Replayer) Execute(batches []SealedBatch) *ReplayGroup {
 			group.steps = append(group.steps, step)
 		}
 	}
-	return group
+	return group, nil
 }
 
 // prefetchSmallBatches prefetches for the leading batches together, and returns their number. A

@@ -59,7 +59,7 @@ func (r *Replayer) RunStages(ctx context.Context, runs iter.Seq2[Run, error], mo
 	prepared := pipeline.MapOrdered(ctx, 2*runtime.GOMAXPROCS(0), runs, func(_ context.Context, run Run) ([]SealedBatch, error) {
 		return start.PrepareReplay(run.firstIndex, run.Batches, mode), nil
 	})
-	groups := pipeline.MapSequential(ctx, stageDepth, prepared, r.Execute)
+	groups := pipeline.MapSequential(ctx, stageDepth, r.executeRuns(prepared), func(group *ReplayGroup) *ReplayGroup { return group })
 	for part := range ReplayPartCount {
 		groups = pipeline.MapSequential(ctx, stageDepth, groups, func(group *ReplayGroup) *ReplayGroup {
 			r.UpdatePart(part, group)
@@ -67,4 +67,21 @@ func (r *Replayer) RunStages(ctx context.Context, runs iter.Seq2[Run, error], mo
 		})
 	}
 	return groups
+}
+
+// executeRuns yields one or more groups for each of runs. The goroutine that iterates it is the stage of Execute.
+func (r *Replayer) executeRuns(runs iter.Seq2[[]SealedBatch, error]) iter.Seq2[*ReplayGroup, error] {
+	return func(yield func(*ReplayGroup, error) bool) {
+		for batches, err := range runs {
+			if err != nil && !yield(nil, err) {
+				return
+			}
+			for len(batches) > 0 {
+				var group *ReplayGroup
+				if group, batches = r.Execute(batches); !yield(group, nil) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -55,6 +55,8 @@ type transaction struct {
 	rewrittenLeafCount int
 	// markCount counts the incarnations that the batch has marked down, and updatedEndpointCount the queued endpoints that it has visited.
 	markCount, updatedEndpointCount int
+	// unrequestedChangeCount is the batch's part of View.CountUnrequestedChanges.
+	unrequestedChangeCount int
 	// changedIncarnations is the input of settleIncarnations.
 	changedIncarnations map[uint32]bool
 	// replacedTokens has the earlier value of each token record that the batch has changed, which is nil for a new one.
@@ -111,9 +113,11 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 		}
 		t.executeRequest(&requests[i], &t.outcomes[i])
 	}
+	requestedNameCount := len(t.names)
 	t.advanceLoss()
 	t.expireRecords()
 	t.updateQueuedEndpoints()
+	t.unrequestedChangeCount = len(t.names) - requestedNameCount + len(t.indexes.popped) + t.updatedEndpointCount
 	t.settleIncarnations()
 	t.advanceCeremony()
 	t.appendRootIfDue()
@@ -168,7 +172,8 @@ func (t *transaction) storeSingletons() {
 func (t *transaction) buildView() *View {
 	return &View{
 		origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex() + 1, endpointCount: t.indexes.services.endpointCount,
-		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes, recentRequests: t.indexes.recentRequests, hasUnloggedControl: t.hasUnloggedControl,
+		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes, recentRequests: t.indexes.recentRequests,
+		unrequestedChangeCount: t.base.unrequestedChangeCount + int64(t.unrequestedChangeCount), hasUnloggedControl: t.hasUnloggedControl,
 	}
 }
 

@@ -26,6 +26,8 @@ type View struct {
 	// revokedIndexes and hasUnloggedControl describe the batch, and are no part of the state.
 	revokedIndexes     []int64
 	hasUnloggedControl bool
+	// unrequestedChangeCount is no part of the state. See CountUnrequestedChanges.
+	unrequestedChangeCount int64
 	// recentRequests is no part of the state either, and is empty in a restored View.
 	recentRequests recentRequests
 }
@@ -35,6 +37,10 @@ func (v *View) HasUnloggedControl() bool { return v.hasUnloggedControl }
 
 // ListRevokedIndexes returns the indexes of the certificates that the batch has revoked. It returns nil for a restored View.
 func (v *View) ListRevokedIndexes() []int64 { return v.revokedIndexes }
+
+// CountUnrequestedChanges returns the number of records and name leaves that batches have visited after their requests, for
+// queued endpoints and expiries. That work adds no entry, and a replay repeats it. The count starts at 0 in a restored View.
+func (v *View) CountUnrequestedChanges() int64 { return v.unrequestedChangeCount }
 
 // Seal returns the last entry of the log.
 func (v *View) Seal() schema.Seal { return v.seal }

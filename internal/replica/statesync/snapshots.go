@@ -13,11 +13,13 @@ import (
 
 const (
 	// A snapshot is due when replay since the last would cost about a second, counting a batch as
-	// batchReplayCost entries. A backlog of requests postpones it, up to a factor. A large state waits for one entry
+	// batchReplayCost entries, and changesPerEntry of its unrequested changes as one. A backlog of requests or of
+	// endpoints postpones it, up to a factor. A large state waits for one entry
 	// per leavesPerReplayedEntry leaves, which bounds the bytes written for each entry. See journal/churn-state.md.
 	snapshotReplayCost     = 100_000
 	leavesPerReplayedEntry = 32
 	batchReplayCost        = 8
+	changesPerEntry        = 2
 	maxSnapshotDeferral    = 8
 	// snapshotScrubRate, in bytes per second, takes about a thousandth of a core.
 	snapshotScrubRate = 1 << 20
@@ -36,11 +38,13 @@ type snapshotMaintenance struct {
 	// expiredEnd is the largest index before which expiry has proven that a correct member may prune.
 	expiredEnd int64
 	// isRequired makes the next snapshot due at once.
-	isRequired    bool
-	savedSeal     schema.Seal
-	savedSize     int64
-	nextScrub     time.Duration
-	repairedCount uint64
+	isRequired bool
+	savedSeal  schema.Seal
+	savedSize  int64
+	// savedChangeCount is the result of CountUnrequestedChanges in the saved View.
+	savedChangeCount int64
+	nextScrub        time.Duration
+	repairedCount    uint64
 	// No snapshot is saved before nextSave, which is saveDelay after the last one that did not fit.
 	nextSave, saveDelay time.Duration
 }
@@ -60,7 +64,7 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 	head, view := m.GetCommitted()
 	switch {
 	case m.isRunning || head == nil:
-	case m.Scheduler.Now() >= m.nextSave && m.isSnapshotDue(head, view.CountLeaves(), view.Parameters().Retention):
+	case m.Scheduler.Now() >= m.nextSave && m.isSnapshotDue(head, view):
 		m.isRequired = false
 		prune := m.preparePrune()
 		m.saveAndPrune(func() error {
@@ -69,7 +73,9 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 				return err
 			}
 			return m.Ledger.SaveSnapshot(head, view)
-		}, func() { m.savedSeal, m.savedSize = head.Seal, head.Size })
+		}, func() {
+			m.savedSeal, m.savedSize, m.savedChangeCount = head.Seal, head.Size, view.CountUnrequestedChanges()
+		})
 	case m.Scheduler.Now() < m.nextScrub:
 		m.runJob(func() error { return nil }, nil) // a read may have found damage
 	default:
@@ -79,20 +85,34 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 
 func (m *snapshotMaintenance) updateThrottle() {
 	head, view := m.GetCommitted()
-	m.Ledger.SnapshotThrottle.Set(m.isRunning && head != nil && m.IsBusy() && !m.isSnapshotDue(head, view.CountLeaves(), view.Parameters().Retention))
+	m.Ledger.SnapshotThrottle.Set(m.isRunning && head != nil && m.hasBacklog(view) && !m.isSnapshotDue(head, view))
+}
+
+// A committedState is what isSnapshotDue reads of a *state.View.
+type committedState interface {
+	CountLeaves() int
+	CountUnrequestedChanges() int64
+	HasQueuedEndpoints() bool
+	Parameters() *schema.Parameters
+}
+
+func (m *snapshotMaintenance) hasBacklog(view committedState) bool {
+	return m.IsBusy() || view.HasQueuedEndpoints()
 }
 
 // isSnapshotDue is also true at the start of each retention period.
-func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, leafCount int, retention time.Duration) bool {
+func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, view committedState) bool {
 	if head.Size <= m.savedSize {
 		return m.isRequired && head.Size == m.savedSize
 	}
 	threshold := int64(snapshotReplayCost)
-	if m.IsBusy() {
+	if m.hasBacklog(view) {
 		threshold *= maxSnapshotDeferral
 	}
-	threshold = max(threshold, int64(leafCount/leavesPerReplayedEntry))
+	threshold = max(threshold, int64(view.CountLeaves()/leavesPerReplayedEntry))
 	replayCost := head.Size - m.savedSize + batchReplayCost*int64(head.Seal.Slot-m.savedSeal.Slot)
+	replayCost += max(view.CountUnrequestedChanges()-m.savedChangeCount, 0) / changesPerEntry // A peer's snapshot restarts the count.
+	retention := view.Parameters().Retention
 	return m.isRequired || replayCost >= threshold || ledger.GetPeriod(head.Seal.Age, retention) != ledger.GetPeriod(m.savedSeal.Age, retention)
 }
 
