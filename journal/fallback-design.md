@@ -21,7 +21,7 @@ Where datagrams are blocked the ticket alone gets the same decision, before the 
 | Bound | Mechanism |
 |---|---|
 | Time | A token bucket for each of calls, syncs and expiring certificates. During a backlog it fills by log entries, so it is a share of the machine's capacity. A grant covers one dial, and calls that can wait need a new one after 30 s. |
-| Sockets | 352 for enrolled keys and 48 for others. Grants for syncs end at 256 hosts and those for calls at 320. A further connection evicts the oldest of the largest account, once that is 3 s old. |
+| Sockets | 352 for enrolled keys and 48 for others. Grants for syncs end at 256 resolvers, and those for calls at 320 hosts of any purpose. A further connection evicts the oldest of the largest account, once that is 3 s old. |
 | Datagrams | A refusal has a RetryAfter from a virtual queue of 200 requests a second, between 0.5 and 30 s. A host asks nobody while f+1 refusals hold. |
 | Fairness | A bucket has three parts: for anyone, for a proven address, and for an enrolled key. An address or a key takes one grant in 30 s. |
 
@@ -61,7 +61,8 @@ Let all relays lie, keep the replicas busy and have any addresses, and let two r
 5. A liar that grants and then discards gets one of the call's f+1 attempts. The others ask correct replicas.
 6. Relays may withhold the epoch with a replica's new key, so that the tag fails. The replica says so while it has a token, and a host with an expiring certificate then dials.
 
-In the other direction, a correct replica completes a handshake with a correct host only for a token, whatever liars and relays say.
+In the other direction, a correct replica completes a handshake with a correct host only for a token, whatever liars and relays say. The exceptions are step 6, which ends
+with that connection, and a repeated request of a key in its period. The bound on sockets holds for both.
 
 ## What remains
 
@@ -77,3 +78,4 @@ In the other direction, a correct replica completes a handshake with a correct h
 - A host first took f+1 silent replicas for blocked datagrams, unless f+1 refusals held. A refusal can last half a second, so in an outage it dialled the stopped members. Now at most f may answer at all.
 - Any three failed relays counted as all being unreachable. The loss of a region's three then sent its hosts to the replicas while their remote relay was connecting.
 - The quorum probe of a command dialled all seven after one liar's grant. A call through relays no longer has it: the refusals already say that there is no quorum.
+- Connections of every purpose counted against the grants for syncs, so calls that could wait kept resolvers out.

@@ -26,8 +26,8 @@ type clientConnection struct {
 
 func (n *network) acceptClient(conn *transport.Conn) transport.Handlers {
 	removeFallback := func() {}
-	if conn.IsFallback() {
-		if removeFallback = n.node.AddFallback(conn.PeerKey(), conn.GetAccount(), conn.Close); removeFallback == nil {
+	if ticket := conn.GetFallbackTicket(); ticket != nil {
+		if removeFallback = n.node.AddFallback(ticket, conn.PeerKey(), conn.GetAccount(), conn.Close); removeFallback == nil {
 			conn.Close()
 			return transport.Handlers{}
 		}

@@ -37,6 +37,8 @@ const (
 	standbyTimeout = 30 * time.Second
 	// fallbackIdleTimeout keeps a connection with a ticket open from one heartbeat to the next.
 	fallbackIdleTimeout = heartbeat.Interval + time.Second
+	// grantedCallIdleTimeout applies instead to one for calls, so that the next host gets its socket.
+	grantedCallIdleTimeout = time.Second
 )
 
 var (
@@ -233,6 +235,8 @@ func (c *Connection) getIdleTimeout() time.Duration {
 		return math.MaxInt64
 	case c.peer.isRelay:
 		return standbyTimeout
+	case c.ticket != nil && c.set.HasRelays() && c.ticket.Purpose == protocol.DialForCalls:
+		return grantedCallIdleTimeout
 	case c.ticket != nil && c.set.HasRelays():
 		return fallbackIdleTimeout
 	case c.set.HasRelays():

@@ -19,7 +19,7 @@ const (
 func (p *Peer) exchangeProbe(scope *sched.Scope, purpose protocol.DialPurpose, receive func(*protocol.DialResponse)) {
 	e := p.set.env
 	probe := protocol.DialProbe{Purpose: protocol.DialForCalls, Nonce: e.Random.Uint64(), Cookie: p.grant.cookie}
-	if purpose == protocol.DialForSyncs || purpose == protocol.DialForRefreshes {
+	if purpose.IsForSyncs() {
 		probe.Purpose = protocol.DialForSyncs
 	}
 	p.set.config.Network.SendDatagram(scope, p.address, wire.Marshal(&probe), func(payload []byte) {

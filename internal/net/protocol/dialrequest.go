@@ -49,6 +49,9 @@ const (
 	DialPurposeCount
 )
 
+// IsForSyncs reports whether p draws on the budget of resolvers.
+func (p DialPurpose) IsForSyncs() bool { return p == DialForSyncs || p == DialForRefreshes }
+
 // A DialResponse answers the DialRequest with Nonce, and is shorter than it.
 type DialResponse struct {
 	Decision      DialDecision

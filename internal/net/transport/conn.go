@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -32,7 +33,8 @@ type Conn struct {
 	source             string
 	releaseSlot        func()
 	acceptsCompression bool
-	isFallback         bool
+	// fallbackTicket is nil unless the client has dialled with DialAsFallback.
+	fallbackTicket *protocol.DialRequest
 	// stateVersion is the latest that the client implements.
 	stateVersion uint16
 

@@ -18,16 +18,18 @@ func (d Dialer) DialAsFallback(ctx context.Context, address string, hostKey ed25
 	return d.dialClient(ctx, address, hostKey, encodeTicket(alpnFallbackTicketPrefix, ticket))
 }
 
-// IsFallback reports whether the client has dialled with DialAsFallback.
-func (c *Conn) IsFallback() bool { return c.isFallback }
+// GetFallbackTicket returns the argument of the client's DialAsFallback, or nil after another dial.
+func (c *Conn) GetFallbackTicket() *protocol.DialRequest { return c.fallbackTicket }
 
 // checkFallbackTicket returns errNoDialGrant if protocols has a ticket that Config.AdmitFallback refuses.
 func (c *Conn) checkFallbackTicket(protocols []string) error {
-	var ticket protocol.DialRequest
-	admit := c.server.config.AdmitFallback
-	c.isFallback = admit != nil && findTicket(protocols, alpnFallbackTicketPrefix, &ticket)
-	if c.isFallback && !admit(&ticket, c.source) {
+	ticket, admit := new(protocol.DialRequest), c.server.config.AdmitFallback
+	if admit == nil || !findTicket(protocols, alpnFallbackTicketPrefix, ticket) {
+		return nil
+	}
+	if !admit(ticket, c.source) {
 		return errNoDialGrant
 	}
+	c.fallbackTicket = ticket
 	return nil
 }

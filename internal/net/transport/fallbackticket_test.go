@@ -14,7 +14,7 @@ func TestServerDecidesAboutAFallbackTicketAndAboutNoOtherClient(t *testing.T) {
 	n.config.AdmitFallback = func(ticket *protocol.DialRequest, _ string) bool { return ticket.Purpose == protocol.DialForExpiry }
 	isFallback, acceptClient := make(chan bool, 2), n.config.AcceptClient
 	n.config.AcceptClient = func(conn *Conn) Handlers {
-		isFallback <- conn.IsFallback()
+		isFallback <- conn.GetFallbackTicket() != nil
 		return acceptClient(conn)
 	}
 	startNodes(n)
@@ -27,9 +27,9 @@ func TestServerDecidesAboutAFallbackTicketAndAboutNoOtherClient(t *testing.T) {
 	conn := testutil.Must(dial(protocol.DialForExpiry))
 	t.Cleanup(conn.Close)
 	if requireEcho(t, conn, []byte{1}); !<-isFallback {
-		t.Error("IsFallback is false for a connection with a ticket")
+		t.Error("GetFallbackTicket is nil for a connection with a ticket")
 	}
 	if requireEcho(t, n.dialAsClient(nil), []byte{1}); <-isFallback {
-		t.Error("IsFallback is true for a connection without a ticket")
+		t.Error("GetFallbackTicket is not nil for a connection without a ticket")
 	}
 }

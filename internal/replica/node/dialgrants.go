@@ -72,8 +72,8 @@ func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string,
 	case g.isEnrolled == nil || needsQuorum && !g.load.hasQuorum:
 		response.Decision = protocol.DialUnavailable
 	case needsQuorum && g.load.isResuming:
-	case g.load.usesRelays && g.enrolled.countAccounts() >= policy.maxHostCount:
-	case policy == &syncGrantPolicy && !g.load.hasRoomForResolvers:
+	case g.load.usesRelays && g.enrolled.countAccounts(request.Purpose) >= policy.maxHostCount:
+	case request.Purpose.IsForSyncs() && !g.load.hasRoomForResolvers:
 	default:
 		budget.refill(policy.computeRate(&g.load), now)
 		response.Decision = budget.decideGrant(policy.burst, applicant{
@@ -151,7 +151,7 @@ func (n *Node) AdmitFallback(ticket *protocol.DialRequest, source string) bool {
 
 // AddFallback counts an admitted connection whose client has proved key. It returns nil if the connection must close at once.
 // Evict must close it without blocking. AddFallback and remove may be called from any goroutine.
-func (n *Node) AddFallback(key schema.PublicKey, source string, evict func()) (remove func()) {
+func (n *Node) AddFallback(ticket *protocol.DialRequest, key schema.PublicKey, source string, evict func()) (remove func()) {
 	g := &n.dialGrants
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -163,7 +163,7 @@ func (n *Node) AddFallback(key schema.PublicKey, source string, evict func()) (r
 	if g.load.usesRelays && !connections.makeRoom(account, maxCount, now) {
 		return nil
 	}
-	added := connections.add(account, now, evict)
+	added := connections.add(account, ticket.Purpose, now, evict)
 	return func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()

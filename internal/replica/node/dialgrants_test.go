@@ -119,11 +119,21 @@ func TestConnectedHostsEndTheGrantsOfEachPurposeInTurn(t *testing.T) {
 				t.Fatalf("purpose %d is granted with %d connected hosts: %t", purpose, hostCount, isGranted)
 			}
 		}
-		grants.enrolled.add(fmt.Sprint(hostCount), now, nil)
+		grants.enrolled.add(fmt.Sprint(hostCount), protocol.DialForSyncs, now, nil)
 	}
 	grants.load.usesRelays = false
 	if requestWithCookie(grants, protocol.DialRequest{}, "", time.Hour) != protocol.DialGranted {
 		t.Error("connected hosts end the grants of a fleet whose relays have stopped")
+	}
+}
+
+func TestConnectionsForCallsKeepNoResolverOut(t *testing.T) {
+	grants := newBusyGrants(0)
+	for number := range maxEnrolledFallbacks {
+		grants.enrolled.add(fmt.Sprint(number), protocol.DialForCalls, 0, nil)
+	}
+	if decision := requestWithCookie(grants, protocol.DialRequest{Purpose: protocol.DialForRefreshes}, "", 0); decision != protocol.DialGranted {
+		t.Errorf("a resolver gets the decision %d, expected a grant", decision)
 	}
 }
 
@@ -134,7 +144,7 @@ func TestFallbackConnectionsAreBoundedAndSharedByAccount(t *testing.T) {
 	connect := func(account string, now time.Duration) bool {
 		hasRoom := connections.makeRoom(account, maxCount, now)
 		if hasRoom {
-			connections.add(account, now, func() { evicted = append(evicted, account) })
+			connections.add(account, protocol.DialForCalls, now, func() { evicted = append(evicted, account) })
 		}
 		if connections.byAge.Len() > maxCount {
 			t.Fatalf("%d connections are open, expected at most %d", connections.byAge.Len(), maxCount)

@@ -3,6 +3,8 @@ package node
 import (
 	"container/list"
 	"time"
+
+	"github.com/lomafreight/septet/internal/net/protocol"
 )
 
 const (
@@ -17,28 +19,47 @@ const (
 // fallbackConnections divides a number of connections among accounts. The zero value is empty.
 type fallbackConnections struct {
 	// byAge holds each *fallbackConnection, oldest first.
-	byAge  list.List
-	counts map[string]int
+	byAge list.List
+	// counts has the number of connections of each account, and syncCounts that of its connections for syncs.
+	counts, syncCounts map[string]int
 }
 
 type fallbackConnection struct {
-	account  string
-	openedAt time.Duration
-	evict    func()
+	account    string
+	isForSyncs bool
+	openedAt   time.Duration
+	evict      func()
 	// element is nil once the connection is removed.
 	element *list.Element
 }
 
-func (c *fallbackConnections) countAccounts() int { return len(c.counts) }
-
-func (c *fallbackConnections) add(account string, now time.Duration, evict func()) *fallbackConnection {
-	if c.counts == nil {
-		c.counts = map[string]int{}
+// countAccounts returns the number of accounts against which a grant for purpose counts. Calls that can wait keep no resolver out.
+func (c *fallbackConnections) countAccounts(purpose protocol.DialPurpose) int {
+	if purpose.IsForSyncs() {
+		return len(c.syncCounts)
 	}
-	added := &fallbackConnection{account: account, openedAt: now, evict: evict}
+	return len(c.counts)
+}
+
+func (c *fallbackConnections) add(account string, purpose protocol.DialPurpose, now time.Duration, evict func()) *fallbackConnection {
+	if c.counts == nil {
+		c.counts, c.syncCounts = map[string]int{}, map[string]int{}
+	}
+	added := &fallbackConnection{account: account, isForSyncs: purpose.IsForSyncs(), openedAt: now, evict: evict}
 	added.element = c.byAge.PushBack(added)
-	c.counts[account]++
+	c.addToCounts(added, 1)
 	return added
+}
+
+func (c *fallbackConnections) addToCounts(connection *fallbackConnection, delta int) {
+	update := func(counts map[string]int) {
+		if counts[connection.account] += delta; counts[connection.account] == 0 {
+			delete(counts, connection.account)
+		}
+	}
+	if update(c.counts); connection.isForSyncs {
+		update(c.syncCounts)
+	}
 }
 
 // remove is idempotent.
@@ -48,9 +69,7 @@ func (c *fallbackConnections) remove(removed *fallbackConnection) {
 	}
 	c.byAge.Remove(removed.element)
 	removed.element = nil
-	if c.counts[removed.account]--; c.counts[removed.account] == 0 {
-		delete(c.counts, removed.account)
-	}
+	c.addToCounts(removed, -1)
 }
 
 // makeRoom reports whether account may add a connection. With maxCount of them, it evicts the oldest of the largest account.

@@ -22,7 +22,7 @@ type grantPolicy struct {
 	minBusyRate, entriesPerGrant float64
 	// burst is the size of each of the budget's three parts.
 	burst float64
-	// maxHostCount is the number of connected hosts from which a fleet with relays gets no grant.
+	// maxHostCount is the result of fallbackConnections.countAccounts from which a fleet with relays gets no grant.
 	maxHostCount int
 }
 

@@ -45,6 +45,9 @@ func (p *process) answerDatagram(key schema.PublicKey, payload []byte) [][]byte 
 	if p.replica.OnDialRequest != nil {
 		p.replica.OnDialRequest()
 	}
+	if p.replica.IgnoresDialRequests && wire.Unmarshal(payload, new(protocol.DialRequest)) == nil {
+		return nil
+	}
 	if answer := p.answerDialRequest(key, payload); answer != nil {
 		return [][]byte{answer}
 	}

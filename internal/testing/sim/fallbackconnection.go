@@ -37,7 +37,7 @@ func (c *clientConnection) addFallback(clientKey schema.PublicKey) bool {
 		observe()
 	}
 	reset := func() { c.client.cluster.After(c.drawDelay(), c.resetConnection) }
-	if c.removeFallback = p.node.AddFallback(clientKey, c.client.getSource(), reset); c.removeFallback == nil {
+	if c.removeFallback = p.node.AddFallback(c.ticket, clientKey, c.client.getSource(), reset); c.removeFallback == nil {
 		reset()
 	}
 	return c.removeFallback != nil

@@ -190,3 +190,28 @@ func TestHeartbeatsDialNoReplicaThatDeclines(t *testing.T) {
 	require(t, cluster.RunFor(time.Minute))
 	requireNeverMarked(t, cluster, agents...)
 }
+
+// Such replicas ignore a ticket too, so only the answers to probes keep a host from dialling them.
+func TestHostAsksReplicasOfStateVersion4WithProbes(t *testing.T) {
+	cluster, _ := bootAgents(t, 4, 0)
+	_, err := cluster.StartRelays(0, 0, 0)
+	require(t, err)
+	agent := startAgent(t, cluster, "h0")
+	require(t, cluster.RunFor(10*time.Second))
+	for _, replica := range cluster.Replicas {
+		replica.IgnoresDialRequests = true
+	}
+	claimDialDecision(protocol.DialDeclined, cluster.Replicas...)
+	withholdCertificates(cluster)
+	identity := agent.identities[agent.Name]
+	held := identity.GetCredential()
+	identity.Renew()
+	agent.ReplicaDialCount = 0
+	if require(t, cluster.RunFor(20*time.Second)); agent.ReplicaDialCount > 0 {
+		t.Errorf("the host has dialled %d replicas that decline, expected none", agent.ReplicaDialCount)
+	}
+	for _, replica := range cluster.Replicas {
+		replica.ClaimedDialDecision = nil
+	}
+	require(t, cluster.RunUntil(20*time.Second, "the certificate is renewed", func() bool { return identity.GetCredential() != held }))
+}

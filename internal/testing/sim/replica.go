@@ -26,6 +26,8 @@ const maxWorkDuration = time.Millisecond
 type Replica struct {
 	// ClaimedDialDecision, unless nil, replaces its decision about each dial probe.
 	ClaimedDialDecision *protocol.DialDecision
+	// IgnoresDialRequests makes it answer only the probes of state version 4.
+	IgnoresDialRequests bool
 	// DeclinedPurposes holds those for which it has no grant left.
 	DeclinedPurposes []protocol.DialPurpose
 	// DropsHeartbeatAnswers makes it count the datagrams of heartbeats without answering them.
