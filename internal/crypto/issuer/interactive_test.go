@@ -95,16 +95,21 @@ func TestInteractiveTargetsOvertakeEveryBacklog(t *testing.T) {
 	}
 }
 
+// countInteractiveTargets adds to count the targets of each interactive request, which goes to four signers.
+func (c *testCluster) countInteractiveTargets(count *int) {
+	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
+		if request, isRequest := message.(*SignRequest); isRequest && request.Lane == InteractiveLane {
+			*count += len(request.Targets)
+		}
+		return 0
+	}
+}
+
 func TestInteractiveLaneServesItsQuotaAndClosesDuringAnOverload(t *testing.T) {
 	t.Parallel()
 	const interval = 10 * time.Millisecond
 	c, interactiveCount := newTestCluster(t, 0), 0
-	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
-		if request, isRequest := message.(*SignRequest); isRequest && request.Lane == InteractiveLane {
-			interactiveCount += len(request.Targets)
-		}
-		return 0
-	}
+	c.countInteractiveTargets(&interactiveCount)
 	c.nodes[1].SetPeerConnected(6, false)
 	c.nodes[1].SetPeerConnected(7, false)
 	signerLane, _ := c.nodes[2].signer.getLane(1, InteractiveLane)
@@ -147,12 +152,7 @@ func TestInteractiveLaneTakesAQuarterOfItsQuotaBesideABacklog(t *testing.T) {
 	t.Parallel()
 	const interval = 20 * time.Millisecond
 	c, interactiveCount := newTestCluster(t, 0), 0
-	c.intercept = func(_, _ schema.MemberID, message Message) time.Duration {
-		if request, isRequest := message.(*SignRequest); isRequest && request.Lane == InteractiveLane {
-			interactiveCount += len(request.Targets)
-		}
-		return 0
-	}
+	c.countInteractiveTargets(&interactiveCount)
 	// The quota is 40 targets in each interval.
 	for _, step := range []struct{ intervalCount, callSize, backlogSize, minCount, maxCount int }{
 		{10, 9, 70, 0, 10 * 9}, // the pools grow
