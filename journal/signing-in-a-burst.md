@@ -28,6 +28,10 @@ These are the first issuances of 100,000 certificates from 10,000 hosts in [the 
 
 Other tenants disturbed the first two old runs, so the gain is about 6% of the processor time. Hand-offs are short on one machine, so these runs do not test the parallel jobs or the larger pools.
 
+At the full size on separate machines, signing jobs and nonces took 8.0 s of a replica's first issuance at a4576973, against 34.6 s before, and 2.1 s of its peak churn against 8.3.
+Those are single runs on different machines, and include the arithmetic for AVX-512. FROST3's group commitments fell from 20.6 s of the first issuance to 1.0.
+With two members paused a request then waited about 0.32 s for its signature, at 6,000 to 7,000 a second for each coordinator, and that waited for commitments 1% of the time.
+
 ## Costs
 
 - Beside a backlog, quiet hosts overtake it only up to 500 signatures a second at each coordinator, or 3,500 in all. Peak churn needs 220 at each, since a loaded replica takes no copies.

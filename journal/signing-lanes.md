@@ -62,11 +62,11 @@ but the bursts also fill the window of requests that await execution. With a lim
 | Lane | For | Quota of one coordinator at a signer |
 |---|---|---|
 | Urgent | control operations | 500 signatures a second |
-| Interactive | accounts with at most 8 unanswered requests; overflows into the bulk lane, and closes while its demand exceeds the quota | 2,000 signatures a second |
-| Bulk | backlogs | 2,500 nonces a second beyond those that it uses |
+| Interactive | accounts with at most 8 unanswered requests; overflows into the bulk lane, and closes while its demand exceeds the quota | 2,000 signatures a second, of which a coordinator uses 500 [beside a backlog](signing-in-a-burst.md) |
+| Bulk | backlogs | 5,000 nonces a second beyond those that it uses |
 
-**Nonces** are computed on demand, so a storm of any size costs the same for each certificate. A coordinator holds up to 2,048 commitments of each signer,
+**Nonces** are computed on demand, so a storm of any size costs the same for each certificate. A coordinator holds up to 4,096 commitments of each signer,
 and refills them while its sessions run. A nonce takes about 5 µs with [vector code](../docs/performance.md#vector-code), and 11 µs without.
 
 **Slow signers.** A session that is overdue gets a competitor without the members that owe a response. At a light load a coordinator
-prefers the members that have caused the fewest timeouts in the last minutes. A member with an invalid share is the last choice for ten minutes.
+prefers the nearest members, unless they have [caused more delay than the others](stalled-signers.md) in the last minutes. A member with an invalid share is the last choice for ten minutes.
