@@ -101,7 +101,7 @@ loss of all relays makes every host connect to a replica.
 - Rolling restarts, key rotations and the replacement of a member delay no mark. A member that has just started adopts the deadlines of a
   quorum of the others; until it has them, or for at most 24 s, it counts as one of the two faults, and `safe-to-stop` waits for it.
 - After 3 s without a quorum, a change from nine members to seven, or a lag of 10.5 s in tracking the processes of the log, processes get 24 s to reconnect, so the 30 s count from then.
-- If no host reaches the cluster, or fewer than a fifth after an outage or during a backlog of connections, it [assumes a network fault](bugs/endpoints/few-live-hosts-keep-the-dead.md). Until a fifth are heard, or some
+- If no host reaches the cluster, or fewer than a fifth after an outage, during a backlog of connections or while only relays are heard, it [assumes a network fault](bugs/endpoints/few-live-hosts-keep-the-dead.md). Until a fifth are heard, or some
   for 2 minutes, it marks a process only after 10 more minutes of silence.
 - One batch marks at most 8,192 processes and withdraws or restores 1,792 endpoints, and the leader proposes batches until all are done.
   So the loss of a region delays no request by more than one such batch.

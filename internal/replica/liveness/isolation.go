@@ -11,7 +11,7 @@ import (
 // While the hosts cannot reach the cluster, silence says nothing about them, and the members abstain. Liars can withhold
 // heartbeats from any f members, and from others a moment later. So a member that hears too few hosts believes f+1
 // that have just heard enough. A delivered heartbeat reaches f+1 correct members, so one live host keeps them all from
-// abstaining, unless they have had an outage, have heard nobody or have a backlog. See journal/bugs/endpoints/abstention-without-end.md.
+// abstaining, unless they have had an outage, have heard nobody but relays or have a backlog. See journal/bugs/endpoints/abstention-without-end.md.
 
 const (
 	// A member that hears enough hosts says so every connectivityInterval, which counts for connectivityLifetime.
@@ -34,7 +34,7 @@ type isolation struct {
 // updateIsolation must run at every tick.
 func (d *Detector) updateIsolation(now time.Duration) {
 	maps.DeleteFunc(d.connectedAt, func(_ schema.MemberID, receivedAt time.Duration) bool { return now-receivedAt > connectivityLifetime })
-	isIsolated := d.tracker.checkIsolation(now, now < d.isolatedUntil || d.config.HasClientBacklog())
+	isIsolated := d.tracker.checkIsolation(now, now < d.isolatedUntil || d.config.HasClientBacklog() || !d.hearsHostOtherThanRelay(now))
 	switch announcedAt, hasAnnounced := d.connectedAt[d.self]; {
 	case len(d.tracker.hosts) == 0:
 	case isIsolated && len(d.connectedAt) <= d.membership.MaxFaulty():
@@ -43,6 +43,19 @@ func (d *Detector) updateIsolation(now time.Duration) {
 		d.connectedAt[d.self] = now
 		d.broadcast(new(Connectivity))
 	}
+}
+
+// hearsHostOtherThanRelay exists because relays usually run beside the replicas, and so show nothing about the fleet's network.
+func (d *Detector) hearsHostOtherThanRelay(now time.Duration) bool {
+	view, firstStep := d.config.GetView(), getStep(now-hearingWindow)
+	for index := range d.tracker.slots {
+		if host := d.tracker.slots[index].host; host != nil && host.activeStep >= firstStep {
+			if _, isRelay := view.FindRelay(host.publicKey); !isRelay {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isAbstaining reports whether the whole cluster may have been cut off from the hosts. A member that was cut off alone

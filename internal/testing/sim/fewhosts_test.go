@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -81,4 +82,19 @@ func TestFirstHostThatReturnsAfterACutOrAnOutageMarksNoOther(t *testing.T) {
 			requireNeverMarked(t, cluster, agents...)
 		})
 	}
+}
+
+func TestCutOfAllHostsButTheRelayMarksNone(t *testing.T) {
+	cluster, agents := bootAgents(t, schema.LatestStateVersion, 0)
+	_, err := cluster.StartRelays(0)
+	require(t, err)
+	for number := range 6 {
+		agents = append(agents, startAgent(t, cluster, fmt.Sprint("h", number)))
+	}
+	require(t, cluster.RunFor(10*time.Second))
+	for _, agent := range agents {
+		agent.IsCutOff = true
+	}
+	require(t, cluster.RunFor(time.Minute))
+	requireNeverMarked(t, cluster, agents...)
 }

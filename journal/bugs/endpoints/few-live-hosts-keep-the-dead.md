@@ -10,6 +10,7 @@
 The fifth still applies where a member has a sign of a fault:
 
 - The members have just heard nobody. The hosts return one by one after a cut, and the first must not condemn the rest.
+- It hears only the hosts of relays, which usually run beside the replicas. The first fix lacked this, and a run at full size that stopped its hosts before its relays seems to have marked most of the fleet.
 - It has just started, or has had an outage.
 - Its link is congested, or 256 clients await a handshake or a read, as when all relays die and UDP is blocked.
 
@@ -22,7 +23,7 @@ The fifth still applies where a member has a sign of a fault:
 **Cost.** A live host that is cut off looks like a dead one. If over four fifths are cut off while some are not, they are now marked after 21 s, as a smaller part always was.
 
 **What remains.** The death of the last host cannot be told from a cut of all, so its mark waits up to 10 minutes. A service keeps its marked endpoints anyway, unless a command has registered another.
-A flood of connections while four fifths of the hosts are dead still adds 2 minutes.
+While four fifths of the hosts are dead, a flood of connections still adds 2 minutes, and so do survivors that all run relays.
 
-**Tests.** `sim.DeadHostsLeaveIfFewerThanAFifthAreAlive` and `sim.LiarsDelayNoMarkIfMostHostsAreDead` were expected failures. `sim.FirstHostThatReturnsAfterACutOrAnOutageMarksNoOther`
-and `liveness.MemberThatHearsFewHostsAbstainsOnlyWithABacklog` cover the three signs.
+**Tests.** `sim.DeadHostsLeaveIfFewerThanAFifthAreAlive` and `sim.LiarsDelayNoMarkIfMostHostsAreDead` were expected failures. `sim.FirstHostThatReturnsAfterACutOrAnOutageMarksNoOther`,
+`sim.CutOfAllHostsButTheRelayMarksNone` and `liveness.MemberThatHearsFewHostsAbstainsOnlyWithABacklog` cover the signs.
