@@ -119,8 +119,11 @@ func RunShard(ctx context.Context, configPath string) error {
 	for i, next := range s.Phases {
 		if i > 0 {
 			previousEnd, err := coordinator.receive(ctx)
-			if err != nil || previousEnd.IsLast || next.HasSimulatedOutage {
+			if err != nil || previousEnd.IsLast {
 				return err
+			}
+			if next.HasSimulatedOutage {
+				break
 			}
 			next.applyCapacity(previousEnd.Capacity)
 		}
@@ -149,7 +152,7 @@ func RunShard(ctx context.Context, configPath string) error {
 			coordinator.send(&message{Result: result})
 		}
 	}
-	_, err = coordinator.receive(ctx) // The hosts send heartbeats until the last census is over.
+	_, err = coordinator.receive(ctx) // The hosts send heartbeats until the last census is over, or the outage kills them with the replicas.
 	return err
 }
 
