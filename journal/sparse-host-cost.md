@@ -42,6 +42,9 @@ The blocks never reuse a slot, so a pointer to a removed record stays valid, and
 just written the top of the trie. An entry cannot precede the log size that its request claims. So a Bloom filter of the IDs that have run since some earlier size proves absence, and
 any other answer comes from the trie. Execution does not use it.
 
+**Snapshots.** After the first changes, a first issuance took a replica 117 µs, and snapshots had grown from 4.7 to 8.4 of those. A snapshot waited only while the replica itself had a backlog or long waits, and
+relays now hold more of the backlog. So a log that grows by 10,000 entries a second postpones it too. That cause is an inference from the profile, and the gain is not measured.
+
 ## What did not pay
 
 | Idea | Result |
@@ -50,3 +53,4 @@ any other answer comes from the trie. Execution does not use it.
 | Bound the cache of hosts, and prefetch its misses | Not built. A miss takes four walks, about 2.5 µs in the serial stage, and a replay of churn would miss for every request. |
 | Collect only the arena's new nodes in every second cycle | Not built. About 60% of a renewal's nodes die young, so it would save about 2 µs, for more memory. |
 | Profile-guided optimization, with six profiles of the large fleet | Processes that ran at the same time on the same two cores: the burst simulator took 5% less and, in a second build, 4% more; the benchmark above from 6% less to 7% more. A build takes 140 more processor seconds. The first profile also made the compiler stop inlining `sha256.New`, so every input of `Sum256` escaped: 2 kB more for each certificate. Not in the history. |
+| Mark 32 pages of the arena in step, so that more cache misses overlap | A collection of two million leaves took 95 ms against 82, in one pair of runs. Half of the time is still the load of each node. Not in the history. |

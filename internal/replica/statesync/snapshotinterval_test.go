@@ -11,27 +11,39 @@ import (
 type stateSummary struct {
 	leafCount   int
 	changeCount int64
-	hasQueue    bool
 }
 
 func (s stateSummary) CountLeaves() int               { return s.leafCount }
 func (s stateSummary) CountUnrequestedChanges() int64 { return s.changeCount }
-func (s stateSummary) HasQueuedEndpoints() bool       { return s.hasQueue }
 func (s stateSummary) Parameters() *schema.Parameters {
 	return &schema.Parameters{Retention: time.Hour}
 }
 
+// findFirstSnapshot runs the maintenance of a replica without a backlog, and adds the given numbers of entries
+// and unrequested changes before each run. It returns the number of the run in which a snapshot is due.
+func findFirstSnapshot(entryCount, changeCount int64) (run int64) {
+	m := &snapshotMaintenance{Config: &Config{IsBusy: func() bool { return false }}}
+	for run = 1; run < 10_000; run++ {
+		head, view := &schema.Head{Tree: schema.Tree{Size: run * entryCount}}, stateSummary{changeCount: run * changeCount}
+		if m.sampleGrowth(head, view); m.isSnapshotDue(head, view) {
+			break
+		}
+	}
+	return run
+}
+
 func TestSnapshotIsDueAfterWithdrawalsThatAddFewEntries(t *testing.T) {
-	const savedChangeCount, entryCount = 5_000_000, 1000
-	m := &snapshotMaintenance{Config: &Config{IsBusy: func() bool { return false }}, savedChangeCount: savedChangeCount}
-	for view, expected := range map[stateSummary]bool{
-		{changeCount: savedChangeCount + 190_000}:                   false,
-		{changeCount: savedChangeCount + 200_000}:                   true,
-		{changeCount: savedChangeCount + 1_500_000, hasQueue: true}: false,
-		{changeCount: savedChangeCount + 1_600_000, hasQueue: true}: true,
-	} {
-		if isDue := m.isSnapshotDue(&schema.Head{Tree: schema.Tree{Size: entryCount}}, view); isDue != expected {
-			t.Errorf("%+v: isSnapshotDue is %t, expected %t", view, isDue, expected)
+	for changeCount, expected := range map[int64]int64{2000: 100, 160_000: 10} {
+		if run := findFirstSnapshot(1, changeCount); run != expected {
+			t.Errorf("with %d changes between runs, a snapshot is due in run %d, expected %d", changeCount, run, expected)
+		}
+	}
+}
+
+func TestSnapshotWaitsForABurstWhoseBacklogIsInTheRelays(t *testing.T) {
+	for entryCount, expected := range map[int64]int64{2500: 40, 40_000: 20} {
+		if run := findFirstSnapshot(entryCount, 0); run != expected {
+			t.Errorf("with %d entries between runs, a snapshot is due in run %d, expected %d", entryCount, run, expected)
 		}
 	}
 }

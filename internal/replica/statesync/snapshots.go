@@ -12,14 +12,15 @@ import (
 )
 
 const (
-	// A snapshot is due when replay since the last would cost about a second, counting a batch as
-	// batchReplayCost entries, and changesPerEntry of its unrequested changes as one. A backlog of requests or of
-	// endpoints postpones it, up to a factor. A large state waits for one entry
+	// A snapshot is due when replay since the last would cost about a second, counting a batch as batchReplayCost entries, and
+	// changesPerEntry of its unrequested changes as one. A backlog of requests postpones it, up to a factor. So does a cost that
+	// grows by fastReplayCostGrowth between two runs, since relays may hold the backlog. A large state waits for one entry
 	// per leavesPerReplayedEntry leaves, which bounds the bytes written for each entry. See journal/churn-state.md.
 	snapshotReplayCost     = 100_000
 	leavesPerReplayedEntry = 32
 	batchReplayCost        = 8
 	changesPerEntry        = 2
+	fastReplayCostGrowth   = 10_000
 	maxSnapshotDeferral    = 8
 	// snapshotScrubRate, in bytes per second, takes about a thousandth of a core.
 	snapshotScrubRate = 1 << 20
@@ -43,8 +44,11 @@ type snapshotMaintenance struct {
 	savedSize  int64
 	// savedChangeCount is the result of CountUnrequestedChanges in the saved View.
 	savedChangeCount int64
-	nextScrub        time.Duration
-	repairedCount    uint64
+	// sampledCost is the result of measureReplayCost in the last run, or 0.
+	sampledCost   int64
+	isGrowingFast bool
+	nextScrub     time.Duration
+	repairedCount uint64
 	// No snapshot is saved before nextSave, which is saveDelay after the last one that did not fit.
 	nextSave, saveDelay time.Duration
 }
@@ -62,6 +66,9 @@ func (m *snapshotMaintenance) requireSnapshot() { m.isRequired = true }
 // maintainSnapshots starts the job that is due.
 func (m *snapshotMaintenance) maintainSnapshots() {
 	head, view := m.GetCommitted()
+	if head != nil {
+		m.sampleGrowth(head, view)
+	}
 	switch {
 	case m.isRunning || head == nil:
 	case m.Scheduler.Now() >= m.nextSave && m.isSnapshotDue(head, view):
@@ -85,20 +92,27 @@ func (m *snapshotMaintenance) maintainSnapshots() {
 
 func (m *snapshotMaintenance) updateThrottle() {
 	head, view := m.GetCommitted()
-	m.Ledger.SnapshotThrottle.Set(m.isRunning && head != nil && m.hasBacklog(view) && !m.isSnapshotDue(head, view))
+	m.Ledger.SnapshotThrottle.Set(m.isRunning && head != nil && m.hasBacklog() && !m.isSnapshotDue(head, view))
 }
 
 // A committedState is what isSnapshotDue reads of a *state.View.
 type committedState interface {
 	CountLeaves() int
 	CountUnrequestedChanges() int64
-	HasQueuedEndpoints() bool
 	Parameters() *schema.Parameters
 }
 
-func (m *snapshotMaintenance) hasBacklog(view committedState) bool {
-	return m.IsBusy() || view.HasQueuedEndpoints()
+// measureReplayCost returns a number of entries, of which only differences have a meaning.
+func measureReplayCost(size int64, seal *schema.Seal, unrequestedChangeCount int64) int64 {
+	return size + batchReplayCost*int64(seal.Slot) + unrequestedChangeCount/changesPerEntry
 }
+
+func (m *snapshotMaintenance) sampleGrowth(head *schema.Head, view committedState) {
+	cost := measureReplayCost(head.Size, &head.Seal, view.CountUnrequestedChanges())
+	m.isGrowingFast, m.sampledCost = m.sampledCost > 0 && cost-m.sampledCost >= fastReplayCostGrowth, cost
+}
+
+func (m *snapshotMaintenance) hasBacklog() bool { return m.isGrowingFast || m.IsBusy() }
 
 // isSnapshotDue is also true at the start of each retention period.
 func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, view committedState) bool {
@@ -106,12 +120,12 @@ func (m *snapshotMaintenance) isSnapshotDue(head *schema.Head, view committedSta
 		return m.isRequired && head.Size == m.savedSize
 	}
 	threshold := int64(snapshotReplayCost)
-	if m.hasBacklog(view) {
+	if m.hasBacklog() {
 		threshold *= maxSnapshotDeferral
 	}
 	threshold = max(threshold, int64(view.CountLeaves()/leavesPerReplayedEntry))
-	replayCost := head.Size - m.savedSize + batchReplayCost*int64(head.Seal.Slot-m.savedSeal.Slot)
-	replayCost += max(view.CountUnrequestedChanges()-m.savedChangeCount, 0) / changesPerEntry // A peer's snapshot restarts the count.
+	changeCount := max(view.CountUnrequestedChanges(), m.savedChangeCount) // A peer's snapshot restarts the count.
+	replayCost := measureReplayCost(head.Size, &head.Seal, changeCount) - measureReplayCost(m.savedSize, &m.savedSeal, m.savedChangeCount)
 	retention := view.Parameters().Retention
 	return m.isRequired || replayCost >= threshold || ledger.GetPeriod(head.Seal.Age, retention) != ledger.GetPeriod(m.savedSeal.Age, retention)
 }

@@ -9,7 +9,7 @@
 2,048 entries as one group, which was all of those batches. The group held every update in memory, no later stage could overlap it, and each scan of the queue passed all that the group had deleted.
 
 **Fix.** A View counts the records and leaves that batches visit after their requests, for queued endpoints and for expiries. Two of those count as an entry towards a snapshot, and a replay ends its
-group after 32,768. A queue of endpoints defers and throttles a snapshot as a backlog of requests does, so a restart replays at most about 330,000 withdrawals, and what ran while the last snapshot was written.
+group after 32,768. A fast withdrawal defers and throttles a snapshot as a backlog of requests does, so a restart replays at most about 330,000 withdrawals, and what ran while the last snapshot was written.
 A change of a service's layout also prefetches the hosts of its instances.
 
 `state.BenchmarkReplayOfAWithdrawal -hosts 30000 -instances 300000`, one run each on four busy cores: 5.0 s with 1,224,000 updates in one group, and now 3.8 s with at most 53,088. The large fleet was not run again for it.
