@@ -17,10 +17,6 @@ func TestApplyExtendsOperatorScopesBeforeTheirGroups(t *testing.T) {
 		name := fmt.Sprint("team", index)
 		keyPath, publicKeyPath := cluster.Path(name+".key"), cluster.Path(name+".pub")
 		cluster.RunSeptet("key", "generate", keyPath).Expect(0)
-		if name == "narrowed" {
-			unknownKeyPolicy := harness.WriteFile(t, cluster.Path("unknown.toml"), "[[group]]\nname = 'unknown'\nservices = ['billing']\n")
-			cluster.RunSeptet("apply", unknownKeyPolicy, "--operator-key", keyPath, "--dry-run").Expect(3)
-		}
 		cluster.RunSeptet("operator", "set", name, "--key", publicKeyPath, "--service", "billing").Expect(0)
 		cluster.RunSeptet("group", "set", name, "--service", "billing", "--operator-key", keyPath).Expect(0)
 		fields := fmt.Sprintf("name = %q\nservices = ['billing', 'invoices']\n", name)
@@ -61,4 +57,13 @@ func TestDryRunAndApplyAgreeOnAGroupOutsideItsOperatorScope(t *testing.T) {
 		cluster.RunSeptet("apply", policyPath, "--dry-run").Expect(0)
 		cluster.RunSeptet("apply", policyPath).Expect(0)
 	}
+}
+
+func TestDryRunFailsWithARejectedKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Options{})
+	keyPath := cluster.Path("unknown.key")
+	cluster.RunSeptet("key", "generate", keyPath).Expect(0)
+	policyPath := harness.WriteFile(t, cluster.Path("policy.toml"), "[[group]]\nname = 'billing'\nservices = ['billing']\n")
+	cluster.RunSeptet("apply", policyPath, "--operator-key", keyPath, "--dry-run").Expect(3, "is not enrolled")
 }

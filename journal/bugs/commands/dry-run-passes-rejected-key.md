@@ -10,4 +10,4 @@
 
 **Cost.** A pipeline with a wrong key fails one step earlier.
 
-**Test.** The dry run with an unregistered key in `test/operations/apply_test.go`.
+**Test.** `operations.TestDryRunFailsWithARejectedKey`.
