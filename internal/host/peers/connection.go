@@ -201,7 +201,7 @@ func (c *Connection) HandleFrame(frame *protocol.Frame) {
 	if c.peer.isRelay {
 		c.set.fallback.health.RecordAnswer(c.set.env.Now())
 	} else if c.ticket != nil {
-		c.peer.grant.ticketCount, c.peer.grant.ticketAt = 0, 0
+		c.peer.grant.ticketCount, c.peer.grant.refusedTicketCount, c.peer.grant.ticketAt = 0, 0, 0
 	}
 	for _, reply := range frame.Unpack() {
 		if e := c.pending[reply.CallID]; e != nil { // Otherwise the exchange was cancelled.

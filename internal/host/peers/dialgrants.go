@@ -39,7 +39,11 @@ type grantState struct {
 	// ticketCount counts the dials without a grant since the last connection. The next may follow at ticketAt.
 	ticketCount int
 	ticketAt    time.Duration
-	requests    [protocol.DialPurposeCount]env.SharedOperation
+	// refusedTicketCount counts the handshakes that the replica has refused since the last connection.
+	refusedTicketCount int
+	// answeredAt is the time of the last response, or 0.
+	answeredAt time.Duration
+	requests   [protocol.DialPurposeCount]env.SharedOperation
 	dialRequester
 }
 
@@ -69,6 +73,11 @@ func (p *Peer) hasGrant(purpose protocol.DialPurpose) bool {
 
 func (p *Peer) isRefusing(purpose protocol.DialPurpose) bool {
 	return p.set.env.Now() < p.getGrantState().refusals[purpose].retryAt
+}
+
+func (p *Peer) hasAnsweredRecently() bool {
+	g := p.getGrantState()
+	return g.silenceCount == 0 && g.answeredAt > 0 && p.set.env.Now() < g.answeredAt+2*protocol.MaxDialRetryDelay
 }
 
 // getNextRequestTime returns the earliest time for a datagram with purpose.
@@ -123,7 +132,7 @@ func (p *Peer) checkGrant(purpose protocol.DialPurpose) error {
 }
 
 // obtainGrant asks p if necessary, and calls done with the result of checkGrant, unless scope is cancelled before.
-// If p is silent it asks the others, which show whether datagrams are blocked.
+// If p is silent it asks the others, unless those have recently shown that datagrams are not blocked.
 func (p *Peer) obtainGrant(scope *sched.Scope, purpose protocol.DialPurpose, done func(error)) {
 	s := p.set
 	finish := func() { done(p.checkGrant(purpose)) }
@@ -132,7 +141,7 @@ func (p *Peer) obtainGrant(scope *sched.Scope, purpose protocol.DialPurpose, don
 		return
 	}
 	s.requestGrants(scope, []*Peer{p}, purpose, func() {
-		if p.grant.silenceCount == 0 || p.mayDialWithTicket(purpose) {
+		if p.grant.silenceCount == 0 || p.mayDialWithTicket(purpose) || s.hasCorrectMatch((*Peer).hasAnsweredRecently) {
 			finish()
 			return
 		}
@@ -159,7 +168,7 @@ func (s *Set) requestGrants(scope *sched.Scope, replicas []*Peer, purpose protoc
 // recordResponse takes the final response to a request for purpose.
 func (p *Peer) recordResponse(purpose protocol.DialPurpose, response *protocol.DialResponse) {
 	g, e := p.grant, p.set.env
-	g.silenceCount, g.askAt = 0, 0
+	g.silenceCount, g.askAt, g.answeredAt = 0, 0, e.Now()
 	// Relays can withhold the epoch with the replica's new key, which the host then learns from the connection.
 	if response.Decision == protocol.DialGranted || response.Decision == protocol.DialUnverified && purpose == protocol.DialForExpiry {
 		g.grantedUntil, g.isSpent = e.Now()+protocol.DialGrantPeriod, false
@@ -200,13 +209,11 @@ func (p *Peer) connectAsFallback(purpose protocol.DialPurpose) *Connection {
 	return p.connection
 }
 
-// recordRefusedTicket follows a handshake that the replica has refused. A heartbeat cannot wait for a backoff that an outage has built up.
+// recordRefusedTicket follows a handshake that the replica has refused. Its backoff ignores the dials of a stopped replica.
 func (p *Peer) recordRefusedTicket(ticket *protocol.DialRequest) {
-	e, retryAt := p.set.env, p.grant.ticketAt
-	if ticket.IsGranted || ticket.Purpose == protocol.DialForExpiry {
-		retryAt = e.Now() + backoff.AddJitter(e.Random, minTicketDelay)
-	}
-	p.grant.refusals[ticket.Purpose] = dialRefusal{errDialDeclined, retryAt}
+	g, e := p.grant, p.set.env
+	g.refusedTicketCount++
+	g.refusals[ticket.Purpose] = dialRefusal{errDialDeclined, e.Now() + backoff.Compute(e.Random, minTicketDelay, maxTicketDelay, g.refusedTicketCount)}
 }
 
 // RequestAdmission reports whether f+1 replicas refuse a host with relays its calls to all members, or scope is cancelled.

@@ -13,8 +13,10 @@ import (
 const (
 	// A replica is silent if it has not answered a datagram within dialRequestTimeout. An answer within lateResponseTimeout still counts.
 	dialRequestTimeout, lateResponseTimeout = 200 * time.Millisecond, 2 * time.Second
+	// loadedRequestTimeout applies instead while relays have answered within relayAnswerLifetime, as they do during a backlog.
+	loadedRequestTimeout, relayAnswerLifetime = time.Second, heartbeat.Interval + time.Second
 	// maxSilenceAge covers the requests to other replicas, in both formats, that follow a silence.
-	maxSilenceAge = 3 * dialRequestTimeout
+	maxSilenceAge = loadedRequestTimeout + 2*dialRequestTimeout
 	// requestStateVersion is the first state version whose replicas all answer a protocol.DialRequest.
 	requestStateVersion = 5
 )
@@ -59,9 +61,10 @@ func (p *Peer) sendDialRequest(purpose protocol.DialPurpose, done func()) {
 		p.recordSilence()
 		wait.Close()
 	}
+	timeout := p.chooseRequestTimeout(purpose)
 	sendProbe := func() {
 		p.repeatForCookie(answers, purpose, p.exchangeProbe, receive)
-		wait.After(dialRequestTimeout, timeOut)
+		wait.After(timeout, timeOut)
 	}
 	head := p.set.config.Trust.GetHead()
 	mayBeOutdated := head == nil || head.Seal.StateVersion < requestStateVersion
@@ -73,8 +76,17 @@ func (p *Peer) sendDialRequest(purpose protocol.DialPurpose, done func()) {
 	if mayBeOutdated {
 		wait.After(dialRequestTimeout, sendProbe)
 	} else {
-		wait.After(dialRequestTimeout, timeOut)
+		wait.After(timeout, timeOut)
 	}
+}
+
+// chooseRequestTimeout keeps a slow replica from looking like blocked datagrams, unless a sync waits or the replica is already silent.
+func (p *Peer) chooseRequestTimeout(purpose protocol.DialPurpose) time.Duration {
+	s := p.set
+	if purpose.IsForSyncs() || p.grant.silenceCount > 0 || !s.fallback.health.HasAnswerSince(s.env.Now()-relayAnswerLifetime) {
+		return dialRequestTimeout
+	}
+	return loadedRequestTimeout
 }
 
 // A dialExchange sends one datagram, and passes the response to receive, unless scope is cancelled before.

@@ -29,8 +29,8 @@ func (h *RelayHealth) RecordFailure(startedAt time.Duration) {
 	h.isFailing = true
 }
 
-// IsFailing reports whether the relays have done worse than the replicas since their last result.
-func (h *RelayHealth) IsFailing() bool { return h.isFailing }
+// HasAnswerSince reports whether any relay has sent a message after start.
+func (h *RelayHealth) HasAnswerSince(start time.Duration) bool { return h.answeredAt > max(start, 0) }
 
 // LimitDelay returns how long a call waits for the relays alone, given the delay for working ones.
 func (h *RelayHealth) LimitDelay(delay time.Duration) time.Duration {

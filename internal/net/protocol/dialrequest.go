@@ -11,8 +11,10 @@ import (
 const (
 	// DialGrantPeriod is how long a grant lasts. A host key or a source address takes one from a reserve in that time.
 	DialGrantPeriod = 30 * time.Second
-	// MinDialRetryDelay and MaxDialRetryDelay bound DialResponse.RetryAfter.
-	MinDialRetryDelay, MaxDialRetryDelay = 500 * time.Millisecond, 30 * time.Second
+	// MinDialRetryDelay is the least DialResponse.RetryAfter.
+	MinDialRetryDelay = 500 * time.Millisecond
+	// MaxDialRetryDelay is the greatest DialResponse.RetryAfter.
+	MaxDialRetryDelay = time.Minute
 )
 
 // A DialRequest is how a host with relays asks a replica for a connection. It is a datagram, which no heartbeat equals in length,

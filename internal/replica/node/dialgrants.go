@@ -67,7 +67,8 @@ func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string,
 	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(g.cookieSecret[:], uint64(now/cookieLifetime)), source...))
 	response := protocol.DialResponse{Decision: protocol.DialDeclined, Cookie: binary.BigEndian.Uint64(digest[:])}
 	budget, policy := g.selectBudget(request.Purpose)
-	needsQuorum := request.Purpose != protocol.DialForSyncs
+	// A heartbeat needs no quorum, so that a host without datagrams has no backoff at the end of an outage.
+	needsQuorum := request.Purpose == protocol.DialForCalls || request.Purpose == protocol.DialForRefreshes
 	switch {
 	case g.isEnrolled == nil || needsQuorum && !g.load.hasQuorum:
 		response.Decision = protocol.DialUnavailable
@@ -82,7 +83,7 @@ func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string,
 		})
 	}
 	if response.Decision != protocol.DialGranted {
-		response.RetryAfter = budget.scheduleRetry(now)
+		response.RetryAfter = budget.scheduleRetry(policy.maxRetryDelay, now)
 	}
 	return response
 }

@@ -97,7 +97,7 @@ func TestNoNumberOfAddressesDeniesAHostKeyItsGrant(t *testing.T) {
 }
 
 func TestRetryDelayFollowsTheNumberOfRefusedHosts(t *testing.T) {
-	for hostCount, expected := range map[int]time.Duration{20: protocol.MinDialRetryDelay, 2000: 10 * time.Second, 100_000: protocol.MaxDialRetryDelay} {
+	for hostCount, expected := range map[int]time.Duration{20: protocol.MinDialRetryDelay, 500: 10 * time.Second, 100_000: protocol.MaxDialRetryDelay} {
 		grants := new(dialGrants)
 		var response protocol.DialResponse
 		for range hostCount {

@@ -12,7 +12,7 @@ const (
 	// idleGrantRate is about a third of the handshakes per second that package transport serves beside relays.
 	idleGrantRate = 300
 	// Refused hosts are told to return retrySpacing apart, so few of them wait briefly and many cause few datagrams.
-	retrySpacing = 5 * time.Millisecond
+	retrySpacing = 20 * time.Millisecond
 )
 
 // A grantPolicy holds the limits of one grantBudget.
@@ -24,18 +24,20 @@ type grantPolicy struct {
 	burst float64
 	// maxHostCount is the result of fallbackConnections.countAccounts from which a fleet with relays gets no grant.
 	maxHostCount int
+	// maxRetryDelay bounds the RetryAfter of a refusal.
+	maxRetryDelay time.Duration
 }
 
 // Resolvers stay connected, so they have the lowest maxHostCount. A host that is about to lose a certificate evicts another.
 var (
-	callGrantPolicy   = grantPolicy{minBusyRate: 1, entriesPerGrant: 2000, burst: 8, maxHostCount: 320}
-	syncGrantPolicy   = grantPolicy{minBusyRate: 8, entriesPerGrant: 500, burst: 64, maxHostCount: 256}
-	expiryGrantPolicy = grantPolicy{minBusyRate: 8, entriesPerGrant: 200, burst: 16, maxHostCount: math.MaxInt}
+	callGrantPolicy   = grantPolicy{minBusyRate: 1, entriesPerGrant: 2000, burst: 8, maxHostCount: 320, maxRetryDelay: protocol.MaxDialRetryDelay}
+	syncGrantPolicy   = grantPolicy{minBusyRate: 8, entriesPerGrant: 500, burst: 64, maxHostCount: 256, maxRetryDelay: protocol.DialGrantPeriod}
+	expiryGrantPolicy = grantPolicy{minBusyRate: 8, entriesPerGrant: 200, burst: 16, maxHostCount: math.MaxInt, maxRetryDelay: protocol.DialGrantPeriod}
 )
 
-// computeRate returns the grants per second.
+// computeRate returns the grants per second. A replica without a quorum counts as busy.
 func (p *grantPolicy) computeRate(load *replicaLoad) float64 {
-	if !load.isBusy {
+	if !load.isBusy && load.hasQuorum && !load.isResuming {
 		return idleGrantRate
 	}
 	return min(p.minBusyRate+load.entryRate/p.entriesPerGrant, idleGrantRate)
@@ -111,7 +113,7 @@ func (b *grantBudget) decideGrant(burst float64, a applicant) protocol.DialDecis
 }
 
 // scheduleRetry returns the RetryAfter of a refusal.
-func (b *grantBudget) scheduleRetry(now time.Duration) time.Duration {
-	b.lastRetryAt = min(max(b.lastRetryAt, now)+retrySpacing, now+protocol.MaxDialRetryDelay)
+func (b *grantBudget) scheduleRetry(maxDelay, now time.Duration) time.Duration {
+	b.lastRetryAt = min(max(b.lastRetryAt, now)+retrySpacing, now+maxDelay)
 	return max(b.lastRetryAt-now, protocol.MinDialRetryDelay)
 }
