@@ -22,7 +22,7 @@ Where datagrams are blocked the ticket alone gets the same decision, before the 
 |---|---|
 | Time | A token bucket for each of calls, syncs and expiring certificates. During a backlog it fills by log entries, so it is a share of the machine's capacity. A grant covers one dial, and calls that can wait need a new one after 30 s. |
 | Sockets | 352 for enrolled keys and 48 for others. Grants for syncs end at 256 resolvers, and those for calls at 320 hosts of any purpose. A further connection evicts the oldest of the largest account, once that is 3 s old. |
-| Datagrams | A refusal has a RetryAfter from a virtual queue of 200 requests a second, between 0.5 and 30 s. A host asks nobody while f+1 refusals hold. |
+| Datagrams | A refusal has a RetryAfter from a virtual queue of 50 requests a second: from 0.5 s up to 60 s for calls, and 30 s otherwise. A host asks nobody while f+1 refusals hold. In an outage, heartbeats send datagrams in every second round. |
 | Fairness | A bucket has three parts: for anyone, for a proven address, and for an enrolled key. An address or a key takes one grant in 30 s. |
 
 ## Options
@@ -54,8 +54,9 @@ A replica of state version 4 ignores the new datagram and the ticket. Until the 
 Let all relays lie, keep the replicas busy and have any addresses, and let two replicas lie.
 
 1. A call stalls after at most 5 s. No relay can restart that timer.
-2. The host asks replicas until one grants it or f+1 refuse. One of those is correct, so the host asks again within 36 s, and takes the replicas in turn.
-3. The last third of a bucket goes only to enrolled keys, once in 30 s, and every token goes there first. So k hostile keys take k/30 grants a second, and addresses take none.
+2. The host asks replicas until one grants it or f+1 refuse. One of those is correct, so the host asks again within 72 s, or 36 s near an expiry, and takes the replicas in turn.
+3. The last part of a bucket goes only to enrolled keys, once in 30 s, and every token goes there first. It has 32 grants for calls and 128 for expiry. So addresses take none of it, and
+   fewer hostile keys than that cannot empty it.
 4. In the last quarter of its lifetime a certificate makes its host use the bucket for expiry, which no waiting call and no sync drains, and which ignores the number of connected hosts.
    For ten minutes that leaves 150 s. Seven busy replicas give 56 such grants a second, and 35 more for each 1,000 entries a second.
 5. A liar that grants and then discards gets one of the call's f+1 attempts. The others ask correct replicas.
@@ -64,8 +65,26 @@ Let all relays lie, keep the replicas busy and have any addresses, and let two r
 In the other direction, a correct replica completes a handshake with a correct host only for a token, whatever liars and relays say. The exceptions are step 6, which ends
 with that connection, and a repeated request of a key in its period. The bound on sockets holds for both.
 
+## Measurements
+
+`septet-fleet large --hosts 8000 --instances 32000 --resolvers 200 --relays 6 --replica-cpus 30,31 faulty-burst` on an idle 32-core machine, alternately. The reference is the same commit, just after 8b037a27, with every fallback removed.
+
+| Each run | This design | No fallback |
+|---|---|---|
+| First issuance, s | 27.0, 26.5, 25.9 | 31.0, 23.6, 24.8 |
+| The burst, s | 12.9, 14.0, 13.7 | 15.0, 13.1, 12.3 |
+| Its dials of replicas | 417, 363, 467 | 0 |
+| Its sockets on a replica | 106, 103, 105 | 47, 45, 49 |
+| Lookups refused | 0 | 0 |
+
+The medians are 6.9% and 4.6% longer, inside the reference's range. Much of that is the first 42,000 datagrams, which a longer backlog does not repeat.
+
+With all replicas on one core, 12,000 hosts and 72,000 instances, every earlier build collapsed. 8b037a27 took 141 and 93 s, with 2,400 and 2,300 dials, 182 sockets and no refused lookup.
+In another pair it took 139 and 73 s against 120 and 58 s without any fallback, which misses the 5%. The later changes under "Wrong guesses" answer that run.
+
 ## What remains
 
+- Heartbeat datagrams need no grant. In a cold restart of 12,000 hosts with all replicas on one core, they slow the replicas until live hosts are marked.
 - Step 4 has a capacity: 352 sockets of 3 s each are 117 connections a second for each replica. More hosts than that, all behind lying relays, are served in turn.
 - Lying relays that stay connected leave the syncs of about 1,800 hosts to the replicas, where the earlier bound was 14,000. That is the price of 500 sockets.
 - A host that has yet to enrol has no key, so an attacker with its address and all its relays can delay its enrolment. It admitted itself after 4 to 16 minutes before.
@@ -79,3 +98,7 @@ with that connection, and a repeated request of a key in its period. The bound o
 - Any three failed relays counted as all being unreachable. The loss of a region's three then sent its hosts to the replicas while their remote relay was connecting.
 - The quorum probe of a command dialled all seven after one liar's grant. A call through relays no longer has it: the refusals already say that there is no quorum.
 - Connections of every purpose counted against the grants for syncs, so calls that could wait kept resolvers out.
+- That part first had 8 grants. The keys of 16 relays, used just before each request of the host, took them every time. The test passed only while the host happened to return within the same 30 s.
+- 200 ms of silence meant blocked datagrams. With seven replicas on one core a quarter of the answers took longer, which caused 3,000 dials with tickets in a burst and 200,000 in a cold restart.
+  A host whose relays answer now waits a second, and a refused handshake backs off for heartbeats too.
+- After an outage, a resolver spent its dial budget on replicas that it could not ask yet because they had been silent. One in ten then took over 7 s. The end of a refusal as unavailable now ends those backoffs.

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -169,6 +170,12 @@ func (s *Set) requestGrants(scope *sched.Scope, replicas []*Peer, purpose protoc
 func (p *Peer) recordResponse(purpose protocol.DialPurpose, response *protocol.DialResponse) {
 	g, e := p.grant, p.set.env
 	g.silenceCount, g.askAt, g.answeredAt = 0, 0, e.Now()
+	if refusal := &g.refusals[purpose]; errors.Is(refusal.err, errReplicaUnavailable) && response.Decision != protocol.DialUnavailable {
+		*refusal = dialRefusal{}
+		for _, other := range p.set.replicas { // The outage has ended, so the silent replicas may have returned.
+			other.getGrantState().askAt = 0
+		}
+	}
 	// Relays can withhold the epoch with the replica's new key, which the host then learns from the connection.
 	if response.Decision == protocol.DialGranted || response.Decision == protocol.DialUnverified && purpose == protocol.DialForExpiry {
 		g.grantedUntil, g.isSpent = e.Now()+protocol.DialGrantPeriod, false

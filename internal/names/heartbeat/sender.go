@@ -19,7 +19,7 @@ import (
 //
 // A round that may be the last before the members' Timeout sends its datagrams at once, and takes the third path through f+1 members.
 //
-// So an outage of some members, or a mark, makes no host dial a member that is running. No path is ever suspended: the
+// So an outage of some members, or a mark, makes no host dial a member that is running. No path pauses for over a round: the
 // members restart their timeout at the end of an outage, and the host cannot observe that time.
 
 const (
@@ -88,6 +88,8 @@ type Sender struct {
 	// wasAcknowledged is set if the last round had a valid acknowledgement. roundCount counts those that have ended.
 	wasAcknowledged bool
 	roundCount      uint32
+	// skipsDatagrams is set for every second round of an outage.
+	skipsDatagrams bool
 	// awaited holds the members for which one datagram's answer is accepted after the end of its round.
 	awaited []schema.MemberID
 }
@@ -231,7 +233,7 @@ func (d *delivery) sendDatagrams() {
 	if d.hasSentDatagrams || d.scope.Err() != nil {
 		return
 	}
-	if d.hasSentDatagrams = true; d.hasReachedAll() {
+	if d.hasSentDatagrams = true; d.hasReachedAll() || d.skipsDatagrams {
 		d.endPath()
 		return
 	}
@@ -352,11 +354,16 @@ func (d *delivery) updateForwarder(result Result) {
 }
 
 func (d *delivery) updateFallback() {
-	if d.unreached = nil; d.isDeliveredWithoutFallback() {
-		d.fallbackAt = d.createdAt + fallbackDelay
-		return
+	hasSkipped := d.skipsDatagrams
+	d.skipsDatagrams = false
+	switch {
+	case d.isDeliveredWithoutFallback():
+		d.unreached, d.fallbackAt = nil, d.createdAt+fallbackDelay
+	case !hasSkipped:
+		d.unreached = d.listUnreached()
+		// Over f members are stopped or overloaded, and a whole fleet's datagrams would slow their return.
+		d.skipsDatagrams = d.failureCount > MaxPromptRetries && len(d.unreached) > d.membership.MaxFaulty()
 	}
-	d.unreached = d.listUnreached()
 }
 
 // recordFallbackResult must follow every round, since liars can make one look redated, and each may cost only one.

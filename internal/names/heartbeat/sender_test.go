@@ -391,3 +391,21 @@ func TestNewIncarnationIsHeardDespiteThreeMembersThatLackIt(t *testing.T) {
 		c.requireHeard(t, 2*Interval)
 	}
 }
+
+func TestOutageHalvesTheDatagramsAndEndsThemWithItsEnd(t *testing.T) {
+	for index := range uint32(16) {
+		c := startSender(index)
+		c.stopped = allMembers
+		c.RunFor(time.Minute + time.Duration(index)*Interval/8)
+		c.datagramTargets, c.roundCount = nil, 0
+		if c.RunFor(2 * time.Minute); len(c.datagramTargets) > (c.roundCount/2+1)*len(allMembers) {
+			t.Errorf("%d rounds have %d datagrams, expected those of every second round", c.roundCount, len(c.datagramTargets))
+		}
+		c.restartMembers()
+		c.RunFor(3 * Interval)
+		c.datagramTargets = nil
+		if c.requireHeard(t, Interval+time.Second); len(c.datagramTargets) > 0 {
+			t.Errorf("the host has sent %d datagrams after the outage, expected none", len(c.datagramTargets))
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string,
 	case request.Purpose.IsForSyncs() && !g.load.hasRoomForResolvers:
 	default:
 		budget.refill(policy.computeRate(&g.load), now)
-		response.Decision = budget.decideGrant(policy.burst, applicant{
+		response.Decision = budget.decideGrant(policy, applicant{
 			source: source, isSourceProven: isTicket || request.Cookie == response.Cookie,
 			hostKey: request.HostKey, checkKey: func() keyStatus { return g.checkKey(request) },
 		})

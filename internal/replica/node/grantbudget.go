@@ -20,8 +20,8 @@ type grantPolicy struct {
 	// A busy replica grants minBusyRate dials per second, and one more for each entriesPerGrant log entries. A dial costs about as
 	// much as three entries, so the grants take a fixed share of any machine's capacity.
 	minBusyRate, entriesPerGrant float64
-	// burst is the size of each of the budget's three parts.
-	burst float64
+	// burst is the size of each of the budget's first two parts, and keyBurst that of the third. Fewer hostile keys cannot empty it at once.
+	burst, keyBurst float64
 	// maxHostCount is the result of fallbackConnections.countAccounts from which a fleet with relays gets no grant.
 	maxHostCount int
 	// maxRetryDelay bounds the RetryAfter of a refusal.
@@ -30,9 +30,9 @@ type grantPolicy struct {
 
 // Resolvers stay connected, so they have the lowest maxHostCount. A host that is about to lose a certificate evicts another.
 var (
-	callGrantPolicy   = grantPolicy{minBusyRate: 1, entriesPerGrant: 2000, burst: 8, maxHostCount: 320, maxRetryDelay: protocol.MaxDialRetryDelay}
-	syncGrantPolicy   = grantPolicy{minBusyRate: 8, entriesPerGrant: 500, burst: 64, maxHostCount: 256, maxRetryDelay: protocol.DialGrantPeriod}
-	expiryGrantPolicy = grantPolicy{minBusyRate: 8, entriesPerGrant: 200, burst: 16, maxHostCount: math.MaxInt, maxRetryDelay: protocol.DialGrantPeriod}
+	callGrantPolicy   = grantPolicy{minBusyRate: 1, entriesPerGrant: 2000, burst: 4, keyBurst: 32, maxHostCount: 320, maxRetryDelay: protocol.MaxDialRetryDelay}
+	syncGrantPolicy   = grantPolicy{minBusyRate: 8, entriesPerGrant: 500, burst: 64, keyBurst: 64, maxHostCount: 256, maxRetryDelay: protocol.DialGrantPeriod}
+	expiryGrantPolicy = grantPolicy{minBusyRate: 8, entriesPerGrant: 200, burst: 8, keyBurst: 128, maxHostCount: math.MaxInt, maxRetryDelay: protocol.DialGrantPeriod}
 )
 
 // computeRate returns the grants per second. A replica without a quorum counts as busy.
@@ -60,7 +60,7 @@ type applicant struct {
 	checkKey       func() keyStatus
 }
 
-// A grantBudget is a token bucket of three equal parts. Anyone may take from the first. A proven source address may take one grant of
+// A grantBudget is a token bucket of three parts. Anyone may take from the first. A proven source address may take one grant of
 // the second in each protocol.DialGrantPeriod, and an enrolled host key one of the third. So no number of addresses denies a host its grant.
 type grantBudget struct {
 	// spentCount is the number of grants that the bucket lacked at refilledAt.
@@ -85,16 +85,16 @@ func (b *grantBudget) refill(rate float64, now time.Duration) {
 	}
 }
 
-func (b *grantBudget) decideGrant(burst float64, a applicant) protocol.DialDecision {
-	if b.spentCount < burst {
+func (b *grantBudget) decideGrant(policy *grantPolicy, a applicant) protocol.DialDecision {
+	if b.spentCount < policy.burst {
 		b.spentCount++
 		return protocol.DialGranted
 	}
 	status := keyUnknown
-	if b.spentCount < 3*burst || b.hostKeys[a.hostKey] {
+	if b.spentCount < 2*policy.burst+policy.keyBurst || b.hostKeys[a.hostKey] {
 		status = a.checkKey()
 	}
-	switch hasSourceGrant := b.spentCount < 2*burst && !b.sources[a.source]; {
+	switch hasSourceGrant := b.spentCount < 2*policy.burst && !b.sources[a.source]; {
 	case status == keyProven && b.hostKeys[a.hostKey]: // The first response may be lost, or may have answered a replay.
 		return protocol.DialGranted
 	case status == keyProven:

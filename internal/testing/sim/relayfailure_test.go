@@ -84,7 +84,7 @@ func TestBacklogBringsFewHostsToTheReplicasAndExpiresNoCertificate(t *testing.T)
 				fetchHead()
 			}
 			requireValidCertificate(t, cluster, agent, duration)
-			// Each replica has 24 grants at first, and about one in each second.
+			// Each replica has at most 24 grants at first for these hosts, and about one in each second.
 			if limit := len(cluster.Replicas) * (24 + int(duration/time.Second) + 10); handshakeCount == 0 || handshakeCount > limit {
 				t.Errorf("the replicas have completed %d handshakes, expected 1 to %d", handshakeCount, limit)
 			}
