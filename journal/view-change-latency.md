@@ -34,7 +34,8 @@ That work would follow the view change anyway. An allowance of 2,048 requests an
 **The first successor gets no second budget** for requests that precede its view, and its deadline starts when the members are known to have entered the view.
 
 **The stall's requests go in several batches,** without a hold. One batch of 1,200 took 31 ms to execute before any signature began, and held the next for 60 ms.
-A new leader also starts with a spacing for two round trips, where it used to fill its pipeline in 60 ms.
+A new leader also starts with a spacing for two round trips, where it used to fill its pipeline in 60 ms, and from its sixth slot on spreads the rest over three.
+That last step lowered the hump behind the stall from 260 to 235 ms.
 
 ## Noisy machines
 
@@ -67,6 +68,28 @@ No change touches what a member may vote for, or when a vote is durable.
 - The entry delay is a maximum over members, so a liar can only raise it to the earlier half round trip. It omits the new leader and the replaced one. If the replaced one is correct, late and needed, its delay comes out of the margin.
 
 717bba9d accepts all of these messages. It overwrites an advance complaint with the ordinary status that follows, and stores a bundle without a leader and acknowledges it to nobody. So none waits for state version 5.
+Two runs with real processes at version 4 passed a paused pair under load: one with two replicas of 717bba9d, and one with three that included the next leader.
+
+## With real processes
+
+    septet-fleet large --hosts 9000 --instances 50000 --resolvers 100 --relays 9 --fault FAULT faulty-churn@20
+
+Alternating on a 32-core AMD EPYC VM. "After" has all changes up to the rule for silence, and lacks the last two of the noisy machines. The host withheld between 0 and 12% of the time, and p50 follows that.
+
+| Fault | Before: p50; p99 | After: p50; p99 |
+|---|---|---|
+| Paused | 214, 261, 201; 688, 872, 415 | 300, 206, 203; 663, 470, 455 |
+| Stalling | 221, 236, 208; 717, 646, 642 | 256, 218, 207; 805, 659, 633 |
+
+**That shows no gain against liars.** Its logs exposed the growing queue: the third complaint, which ends the view, came up to 90 ms after the first.
+With so few instances, 3 to 37 requests of each run failed on both sides. In a small run that was because an instance's next event overtook its certificate.
+
+## Open
+
+- A lying pair still costs about 230 ms until the first view ends, 160 for the second leader, and 215 until the receipts. That gives a p99 of about 445 ms before any noise. Going lower takes a shorter tolerance for a correct leader's pause, or a successor that liars cannot predict.
+- On noisy machines a lying leader still gets 13 slow steps, since it is never silent.
+- A search of 60 pairs at 400 certificates a second found a worse one without a view change: both replicas of a site answer 176 ms late. It gives 471 ms for as long as it lasts, and gave 501 before these changes.
+- Nothing returns the leadership to the largest site.
 
 ## Options that lost
 
