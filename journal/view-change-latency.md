@@ -81,7 +81,7 @@ Alternating on a 32-core AMD EPYC VM. "After" has all changes up to the rule for
 | Paused | 214, 261, 201; 688, 872, 415 | 300, 206, 203; 663, 470, 455 |
 | Stalling | 221, 236, 208; 717, 646, 642 | 256, 218, 207; 805, 659, 633 |
 
-**That shows no gain against liars.** Its logs exposed the growing queue: the third complaint, which ends the view, came up to 90 ms after the first.
+**That shows no gain against liars.** Its logs exposed the growing queue: the third complaint about the successor came up to 77 ms after the first.
 With so few instances, 3 to 37 requests of each run failed on both sides. In a small run that was because an instance's next event overtook its certificate.
 
 ## Open

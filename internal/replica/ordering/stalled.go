@@ -52,18 +52,9 @@ func (p *Proposer) ReceiveStalled(from schema.MemberID, digest schema.Hash, requ
 			unverified = append(unverified, &Request{Encoded: slices.Clone(encoded), Digest: requestDigest, location: location})
 		}
 	}
-	if len(unverified) == 0 {
-		return
-	}
-	p.Executor.verifier.verifyRequests(from, unverified, func(isAccepted bool) {
-		if !isAccepted {
-			p.ReportInvalidRequest(from)
-			return
-		}
-		for _, r := range unverified {
-			if p.Executor.findVerified(r.Digest) == nil {
-				p.Executor.cache.addRequest(r)
-			}
+	p.verifyReceived(from, unverified, func(r *Request) {
+		if p.Executor.findVerified(r.Digest) == nil {
+			p.Executor.cache.addRequest(r)
 		}
 	})
 }

@@ -39,6 +39,18 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 			unverified = append(unverified, &Request{Encoded: slices.Clone(encoded), Digest: digest, location: location})
 		}
 	}
+	p.verifyReceived(from, unverified, func(r *Request) {
+		isFirstCopy := p.Executor.findVerified(r.Digest) == nil
+		p.Executor.cache.addRequest(r)
+		isUsed := accept(r)
+		if isFirstCopy && !isUsed {
+			p.waste.ChargeSender(p.Scheduler.Now(), from, len(r.Encoded))
+		}
+	})
+}
+
+// verifyReceived passes each of a peer's requests to observe later, unless one of them is invalid.
+func (p *Proposer) verifyReceived(from schema.MemberID, unverified []*Request, observe func(*Request)) {
 	if len(unverified) == 0 {
 		return
 	}
@@ -48,12 +60,7 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 			return
 		}
 		for _, r := range unverified {
-			isFirstCopy := p.Executor.findVerified(r.Digest) == nil
-			p.Executor.cache.addRequest(r)
-			isUsed := accept(r)
-			if isFirstCopy && !isUsed {
-				p.waste.ChargeSender(p.Scheduler.Now(), from, len(r.Encoded))
-			}
+			observe(r)
 		}
 	})
 }
