@@ -64,10 +64,16 @@ The first issuance, which the generator's window bounds, took 26.3, 19.3 and 17.
 - **A relay avoided a correct replica for 30 to 45 s** if a late copy won against that replica's backlog. One simulated burst on healthy replicas had 13 such demotions. A datacenter's relays then chose different replicas, and each certificate was signed 4.5 times in place of 3.
   A replica that has served any request meanwhile is now avoided for 2 to 3 s. Its requests still move at once. A liar that serves a few therefore gets up to 512 of a loaded relay's requests again sooner.
 
-## The leader's lookups of bundled requests
+## The leader does not look for bundled requests in the log
 
-The leader looks for each forwarded request in the log, to drop replays. That was 1.8 s of its 30.5 s above, mostly off the loop. a4576973 skipped the lookup for a bundle's new requests, since execution charges a replay to its sender as it does a refusal.
-The state's filter of recent requests (cc52d1c8) then made a lookup one cache miss. So it is back, on the loop, and a replayed bundle again costs no execution. The verifier's lookups stay deleted.
+It looked for each one, to drop replays. That was 1.8 s of its 30.5 s above, and 0.5 s of it on the loop. The origin has done the same a moment earlier, and the leader's cache of verified requests knows the copies that it has proposed since.
+So a leader that has sealed the last slot now looks only for a request that it knows, and for those of a Forward.
+
+Nothing depends on that lookup for safety. Execution adds no entry for a logged request, and charges it to its sender. A faulty member could already make the leader propose requests that are refused, within the same allowance,
+so it gains no work and cannot depose the leader (`TestReplayedBundlesAddNoEntryAndDeposeNoLeader`).
+
+I undid this in 95502bcf, expecting the state's filter of recent requests to make the lookup free. The next profile had 0.8 to 1.0 s of lookups among the loop's 5.6 to 6.6 s, so it is back.
+The filter answers only for a request that names a recent log size, and a sparse host's last head is probably older.
 
 ## The hosts of a slow relay
 
