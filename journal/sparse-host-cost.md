@@ -45,6 +45,27 @@ any other answer comes from the trie. Execution does not use it.
 **Snapshots.** After the first changes, a first issuance took a replica 117 µs, and snapshots had grown from 4.7 to 8.4 of those. A snapshot waited only while the replica itself had a backlog or long waits, and
 relays now hold more of the backlog. So a log that grows by 10,000 entries a second postpones it too. That cause is an inference from the profile, and the gain is not measured.
 
+## On separate machines
+
+A follower's profile of a first issuance of a million certificates, in µs for each, one run each. The second run, of a4576973, had quieter machines and other work on the queues and the signature,
+and lacked the last three changes of the table above. Parts that no change touched, such as the tries, cost about the same in both.
+
+| | Before | After |
+|---|---|---|
+| Request checks | 11.0 | 5.8 |
+| Go's marking | 10.8 | 5.7 |
+| Nonces | 9.2 | 2.0, for fewer nonces too |
+| Heartbeat keys | 7.1 | 0.8 |
+| The steps of the mirrors | 6.4 | 3.3 |
+| Dry runs | 3.1 | 2.7 |
+| Rules | 13.6 | 12.7 |
+| Merging the tries | 17.6 | 17.1 |
+| The arena's marking | 6.8 | 7.7 |
+| Snapshots | 4.7 | 8.4 |
+| **All of the replica** | 169 | 117 |
+
+The goal of 85 is missed in a first issuance, which writes three leaves where a renewal writes one. What remains is the event loop (20), and the tries, the rules and the arena, whose time is mostly cache misses.
+
 ## What did not pay
 
 | Idea | Result |
