@@ -74,8 +74,8 @@ Beside the certificates, a replica spends 10 s on its snapshot and log, 9 s on t
 ## Open
 
 - **A slow relay is the tail.** Two sites finished after 45.2 s, and the third, where one relay's machine had 53% of its time withheld, after 54.0 s. By reading the code, its hosts ask their other relay only every 10 to 15 s, and an idle relay takes 256 copies at a time.
-  A declining relay's one figure says both when to ask again and how long a wait is normal. With two figures, hosts could ask when it becomes idle.
+  A decline [now says](signed-groups.md#the-hosts-of-a-slow-relay) when to ask again.
 - Two liars in other sites that answer a status before it arrives can shorten the minimum round trip of a site with three members, and with it their windows. That costs throughput only, and is not tested.
 - An adoption queues its endpoints even if each has one registration and keeps its status. Skipping those needs a new state version.
 - A relay fetches a listing that its host has cancelled, or has also asked another relay for.
-- A relay may have 512 requests at each replica, so a lagging replica holds a fifth of them for seconds.
+- A relay may have at least 512 requests at each replica, so a lagging replica holds a fifth of them for seconds.

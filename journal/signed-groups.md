@@ -85,3 +85,40 @@ The gain in a real burst is not measured, since it needs a slow machine.
 
 A batch has at most 1 MiB, which is about 2,650 renewals, and the next followed after 60 ms. That bounded any cluster at 44,000 a second, and at less when the leader's timers were late.
 The leader now proposes at once if its pool holds as many requests as the last large batch had.
+
+## The leader's loop
+
+Three passes over each batch are gone, which were 0.6 s of a backup's 17.6 s of loop at full size, and about 0.3 s of the leader's 5.7 above. A timed request was compared with every digest of the last 17 batches, in place of the refused ones.
+A batch was sorted by comparison, and its layout was built for each recipient. An entry replica also no longer looks in the log, every 10 ms, for 128 requests whose proposals have yet to execute. None of these was timed by itself.
+
+## At full size, and under overload
+
+a4576973, with other work's cheaper certificates, took **31.4 s** on separate machines of which 1 to 9% was stolen, in one run. The three sites finished within 0.2 s, and half of the hosts after 17.7 s.
+It ran at 14 slots a second, which is the bound on batches that was removed afterwards. The leader's loop was 90% busy, and the windows were at their 4,096 unexecuted requests for 63 to 85% of the time.
+
+Three fleets of `tools/fleet/measure-hosts h10` ran at once on one machine, first with one commit and then with the other. The second has other work too, and was offered a fifth more.
+
+| | Commits that reached a caller | Quiet host, longest wait |
+|---|---|---|
+| 8ae55878 | 79, 77, 72% | 9.3, 13.7, 16.8 s |
+| dced3c1e | 81, 79, 84% | 11.4, 7.6, 13.2 s |
+
+The same commits took 19.5 and 18.9 s, and 12.1 and 16.9 s, for the burst of 300,000. The machine's host was busy, most of all in the last run.
+
+## What failed
+
+Each is one pair of simulated runs, and none is in the history.
+
+| Idea | Before | After |
+|---|---|---|
+| A lagging replica's least window has a quarter of what is in transit | 6.02 s | 6.05 s |
+| Its lag is subtracted from 4,096, and not from a limit above that | 7.13 s | 7.04 s |
+| A relay's limit at a replica starts at 512, not 64 | 3.82 s | 3.75 s |
+
+## Open
+
+- The first 6 s at full size run at 60% of the rate. The hosts are still signing for 2.4 s of those, and every window starts from the rate before the burst.
+- The 4,096 unexecuted requests of five replicas allow about 48,000 a second with sites 70 ms apart. More needs a larger pool at the leader, and so a larger allowance of waste.
+- A host's receipts still have 1.5 to 2 heads in the simulator, and over 3 from a cold start. A group is split where a replica's window of the relay ends.
+- The windows of accounts, of unanswered and of unexecuted requests remain separate mechanisms.
+- Replies to a relay are not compressed, since their runs exceed one record.
