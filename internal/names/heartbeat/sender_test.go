@@ -35,6 +35,8 @@ type fakeCluster struct {
 
 	// relayDelay is the time after which a forwarder answers.
 	relayDelay time.Duration
+	// columnDelay, unless 0, is the time after which all members record a forwarded round, without a reply to the host.
+	columnDelay time.Duration
 	// memberDelay is the time for which a datagram waits at its member.
 	memberDelay time.Duration
 	// loopDelay is added to each timer and each message of the host.
@@ -113,6 +115,13 @@ func (c *fakeCluster) forward(scope *sched.Scope, call *protocol.Heartbeat, memb
 
 func (c *fakeCluster) ForwardHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, _ int, done func(*protocol.HeartbeatReply)) func() {
 	c.roundCount++
+	if c.columnDelay > 0 {
+		c.After(c.columnDelay, func() {
+			for _, row := range call.Rows {
+				c.recordRow(row.Member, &row.Row)
+			}
+		})
+	}
 	c.forward(scope, call, c.selectRelayed(), done)
 	return func() { c.demotionCount++ }
 }
@@ -406,6 +415,22 @@ func TestOutageHalvesTheDatagramsAndEndsThemWithItsEnd(t *testing.T) {
 		c.datagramTargets = nil
 		if c.requireHeard(t, Interval+time.Second); len(c.datagramTargets) > 0 {
 			t.Errorf("the host has sent %d datagrams after the outage, expected none", len(c.datagramTargets))
+		}
+	}
+}
+
+// Overloaded members record each column after its forwarder has given up, and drop datagrams. A host then cannot learn the
+// clocks of members that have restarted, so none of its rows counts. See journal/backlog-amplification.md.
+func TestKnownBugLateMembersNeverCountAHostAfterTheirRestart(t *testing.T) {
+	c := startSender(0)
+	c.selectRelayed, c.withoutDatagrams = func() []schema.MemberID { return []schema.MemberID{} }, allMembers
+	c.columnDelay, c.relayDelay = 3*time.Second, 3*time.Second
+	c.requireHeard(t, Timeout)
+	c.restartMembers()
+	c.RunFor(5 * time.Minute)
+	for _, id := range allMembers {
+		if silence := c.Now() - c.heardAt[id]; silence < Timeout {
+			t.Errorf("member %d has heard the host %v ago: the bug is fixed, so make this an ordinary test", id, silence)
 		}
 	}
 }
