@@ -52,3 +52,28 @@ This collapsed **even the reference**: 50 to 100 entries a second in place of 50
 - **Openings expire in the queue.** One is valid for 30 s, and 18,000 hosts signed 34,000. Replicas refused five expired copies for each request that they committed.
   A relay also kept a cancelled opening for 30 s, so the next one lost its priority. It now drops it (`relay.BacklogKeepsACancelledRemovalAndDropsACancelledOpening`).
 - **A host without a recent head asked the members** when its probes were not answered: 48,519 dials in 15 s.
+
+## With one design for the fallback
+
+[That design](fallback-design.md) against the reference of the same commit, one run each, the design first. The one-core runs are at 36df1126 and shortly after 61a50ae6.
+
+| | Two cores | Its reference | One core | Its reference |
+|---|---|---|---|---|
+| First issuance, s | 45.6 | 47.1 | 139; 114 | 120; 91 |
+| The burst, s | 28.1 | 26.9 | 73; 69 | 58; 45 |
+| Its dials of replicas | 594 | 0 | 4,540; 17,587 | 0 |
+| Sockets on a replica | 125 | 49 | 141; 553 | 49; 48 |
+| Lookups refused; hosts marked | 0 | 0 | 0 | 0 |
+
+**Two cores meet H12's 5%, and one core misses it,** although nothing collapses. In the second first issuance, the profiles give the fallback about 6% of a replica, half of it for 1,200 dial requests a second.
+Work that both builds do alike took 14% longer too, so the shared machine explains much of that gap. In the bursts, 53,000 and 73,000 dial requests had no answer within 200 ms. Hosts took that for blocked datagrams, and dialled 3,231 and 16,357 times without a grant.
+
+A cold restart of 12,000 hosts and 24,000 instances on one core collapsed at c234388e, with 10 to 30 entries a second and 1,426 live hosts marked in 130 s. At 2b89d183 it took 156 s and marked none, with 774 sockets.
+It still lost its first minute to 132,000 dials without a grant and a million datagrams, and the hosts signed 25,500 openings. I did not find which commit made the difference, and two runs cannot exclude chance.
+
+## Open
+
+- **Late members cannot count a host after their restart.** A row counts only if it has the member's clock, which a host learns from an acknowledgement. A relay drops those after 700 ms, and an overloaded member drops datagrams.
+  The host is then marked although each of its rows arrives. `heartbeat.KnownBugLateMembersNeverCountAHostAfterTheirRestart` shows it, and it is my explanation of the marks in the cold restarts above.
+  A relay could keep late acknowledgements and return them with the host's next call, which changes the protocol. Members that count no silence while they drop datagrams would let a flood keep dead hosts.
+- A backlog of openings that exceeds 30 s makes them expire. Serving the newest first would keep them valid, but half of that queue is at the replicas. A longer validity would let a liar revive a dead process for longer.
