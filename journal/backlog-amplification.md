@@ -68,7 +68,7 @@ This collapsed **even the reference**: 50 to 100 entries a second in place of 50
 **Two cores meet H12's 5%, and one core misses it,** although nothing collapses. In the second first issuance, the profiles give the fallback about 6% of a replica, half of it for 1,200 dial requests a second.
 Work that both builds do alike took 14% longer too, so the shared machine explains much of that gap. In the bursts, 53,000 and 73,000 dial requests had no answer within 200 ms. Hosts took that for blocked datagrams, and dialled 3,231 and 16,357 times without a grant.
 
-A cold restart of 12,000 hosts and 24,000 instances on one core collapsed at c234388e, with 10 to 30 entries a second and 1,426 live hosts marked in 130 s. At 2b89d183 it took 156 s and marked none, with 774 sockets.
+A cold restart of 12,000 hosts and 24,000 instances on one core collapsed at c234388e, with 10 to 30 entries a second and 1,426 live hosts marked in 130 s. At 1661fbc4 it took 156 s and marked none, with 774 sockets.
 It still lost its first minute to 132,000 dials without a grant and a million datagrams, and the hosts signed 25,500 openings. I did not find which commit made the difference, and two runs cannot exclude chance.
 
 ## Open
