@@ -22,7 +22,7 @@ import (
 
 const (
 	// profileVariable holds the path of a process's profiles, without their suffixes. SIGUSR1 starts the CPU profile, and SIGUSR2 writes both.
-	profileVariable = "SEPTET_FLEET_PROFILE"
+	profileVariable                     = "SEPTET_FLEET_PROFILE"
 	profileTimeout, metricsTimeout      = 10 * time.Second, time.Second
 	cpuProfileSuffix, heapProfileSuffix = ".pprof", ".heap"
 	// traceVariable holds the time from the start of a CPU profile to an execution trace of traceDuration.
