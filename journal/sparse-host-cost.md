@@ -41,6 +41,7 @@ The blocks never reuse a slot, so a pointer to a removed record stays valid, and
 **The filter.** The event loop asks whether a request is logged when it enters a window, a pool or a watch. At peak churn those walks were 1.3 of the leader's 9.0 s on its loop, since another core has
 just written the top of the trie. An entry cannot precede the log size that its request claims. So a Bloom filter of the IDs that have run since some earlier size proves absence, and
 any other answer comes from the trie. Execution does not use it.
+My first filters covered one renewal of every instance, and a profile of a burst showed them to have no effect: a host without a resolver claims the head of its previous certificate. They now cover over two.
 
 **Snapshots.** After the first changes, a first issuance took a replica 117 µs, and snapshots had grown from 4.7 to 8.4 of those. A snapshot waited only while the replica itself had a backlog or long waits, and
 relays now hold more of the backlog. So a log that grows by 10,000 entries a second postpones it too. That cause is an inference from the profile, and the gain is not measured.

@@ -9,8 +9,9 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// A requestFilter holds as many requests as the state has expiring records, within these bounds. So the two of a View cover a renewal of
-// every instance, in at most 4 MB. With requestsPerWord, about one in 200 unlogged requests passes a full filter.
+// A requestFilter holds twice as many requests as the state has expiring records, within these bounds. A host's head may be that of its previous
+// certificate, so those of a View must cover two renewals of every instance. They take at most 8 MB. With requestsPerWord, about
+// one in 200 unlogged requests passes a full filter.
 const minFilterRequests, maxFilterRequests, requestsPerWord = 1 << 10, 1 << 20, 4
 
 // A requestFilter is a Bloom filter of the IDs of the requests that have run since the log had firstIndex entries, until
@@ -29,15 +30,16 @@ func (f *requestFilter) getBits(id *schema.Hash) (word *atomic.Uint64, mask uint
 }
 
 // recentRequests spares View.FindRequest two walks of the trie for most requests that are not logged. No rule depends on it.
-// It has the latest requestFilter and the one before, either of which may be nil. They also have the requests of later
+// It has the latest requestFilters, newest first, and then nil. They also have the requests of later
 // Views, and those that were refused or rolled back.
-type recentRequests [2]*requestFilter
+type recentRequests [4]*requestFilter
 
 // addRequests takes those of the batch at firstIndex, and the number of expiring records.
 func (r *recentRequests) addRequests(firstIndex int64, requests []VerifiedRequest, recordCount int) {
 	if r[0] == nil || r[0].addedCount >= len(r[0].words)*requestsPerWord {
-		wordCount := min(max(recordCount, minFilterRequests), maxFilterRequests) / requestsPerWord
-		*r = recentRequests{{firstIndex: firstIndex, words: make([]atomic.Uint64, wordCount)}, r[0]}
+		wordCount := min(max(2*recordCount, minFilterRequests), maxFilterRequests) / requestsPerWord
+		copy(r[1:], r[:])
+		r[0] = &requestFilter{firstIndex: firstIndex, words: make([]atomic.Uint64, wordCount)}
 	}
 	filter := r[0]
 	filter.addedCount += len(requests)

@@ -50,3 +50,23 @@ func TestFindRequestSkipsTheTrieForARecentUnloggedRequest(t *testing.T) {
 	_, isFoundAfter := h.getView().FindRequest(verified)
 	requireEqual(t, "presence before the batch and after it", [2]bool{isFoundBefore, isFoundAfter}, [2]bool{false, true})
 }
+
+// A host's head may be that of its previous certificate.
+func TestRecentRequestsCoverTheLastIssuanceOfEveryInstance(t *testing.T) {
+	t.Parallel()
+	const instanceCount, batchLength = 100_000, 1000
+	var recent recentRequests
+	batch, passedCount := make([]VerifiedRequest, batchLength), 0
+	for index := 0; index < 2*instanceCount; index += batchLength {
+		for i := range batch {
+			batch[i] = makeFilteredRequest(fmt.Sprint(index+i), int64(max(index-instanceCount, 0)))
+			if index >= instanceCount && recent.mayBeLogged(&batch[i]) {
+				passedCount++
+			}
+		}
+		recent.addRequests(int64(index), batch, min(index, instanceCount))
+	}
+	if passedCount > instanceCount/20 {
+		t.Errorf("%d of %d renewals pass before they are logged, expected at most a twentieth", passedCount, instanceCount)
+	}
+}
