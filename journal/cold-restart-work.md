@@ -23,7 +23,7 @@ It also started only 13 hosts in each turn of its loop. On six cores the last of
 
 | Work | Seconds | Since |
 |---|---|---|
-| Replica: heartbeat keys | 6.9 | 30 µs for each in place of 47, with CIRCL's ladder and no square root |
+| Replica: heartbeat keys | 6.9 | 30 µs for each in place of 47 with CIRCL's ladder (abc4fd95), and then 8 with AVX-512 (8eb8f509) |
 | Updates of adopted endpoints | 4.6, all on the serial stage. They held the proposer for 15% of the run. | none in state version 5 |
 | Restoring the snapshot; saving the next | 4.4; 4.3 | unchanged |
 | Mirrors of the relays; listings | 3.8; 3.5 | unchanged |
@@ -40,7 +40,9 @@ So the adoption of a host's only live incarnation queues nothing. An update that
 
 **Cancelled openings.** A relay kept a cancelled opening for 30 s, like a removal. See [the backlog of openings](backlog-amplification.md#a-cold-restart-on-slow-replicas).
 
-**The generator** starts all hosts of a cold restart together. They do the same work as before.
+**The generator** starts all hosts of a cold restart together. They do the same work as before. With 8,400 hosts on six cores, alternating, that took 19.1 and 20.5 s against 20.6 and 21.9.
+
+Its shards also exited as soon as a cold restart was the next phase, while the machines still waited for the replicas of a faulty one. After a wait of 80 s most of the fleet was marked down before the outage, and that run took 114 s. They now run until the outage.
 
 ### Datagrams
 
@@ -49,6 +51,17 @@ After a round without any acknowledgement, a host now asks f+1 members first. Th
 
 *Safety.* One of those f+1 is correct and lacks the incarnation, so it is new or marked. Other members may have it already, and count its silence. A mark needs f+1 correct ones of those, and two consecutive rounds ask 2f+2 different members,
 so one of them is asked within two rounds. Its acknowledgement sends the other datagrams, and ends the rule for the next round. That costs a new incarnation at most 4 of its 21 s. A round that may be the last before a mark defers nothing.
+
+## Result
+
+One run of 1661fbc4 on 43 machines took **42.9 s, and misses the 35 s**. It has all of these changes, cheaper certificates and the new fallback, and its machines were quieter, so it measures no single gain.
+
+| | Before | After |
+|---|---|---|
+| The first certificate; the full rate, s | 9.3; 26 | 5.9; 16 |
+| The full rate, entries a second | 22,000 | 35,000 |
+| Datagrams; sockets on a replica | 2,030,000; 5,294 | 990,000; 423 |
+| Dials of relays | 305,000 | 360,000 |
 
 ## Not built
 
@@ -64,6 +77,6 @@ so one of them is asked within two rounds. Its acknowledgement sends the other d
 
 ## What stands in the way
 
-- The certificates themselves, which take as long as [a burst](burst-windows.md).
-- The 6 s before the first head. A replica that has just caught up by replay has no recent snapshot: one took 37 s to open its data, and another 26 s to catch up again. I did not find why that replay is so slow.
-- The handshakes. A host connects to two relays, and the second declines its hedges for the whole storm.
+- 1,100,000 entries at 35,000 a second take 31 s. The start adds 10 s: no entry commits for over 4 s, and the rate then rises until second 16. The hosts' machines and the relays are at their busiest until second 10.
+- The handshakes. A host dials 3.6 relays, and the second declines its hedges for the whole storm. I did not count how many of those dials found a relay that was not listening yet.
+- A replica that has just caught up has no recent snapshot. One opened its data 13 s after the others, and served no request in that run.
