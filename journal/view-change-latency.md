@@ -84,6 +84,16 @@ Alternating on a 32-core AMD EPYC VM. "After" has all changes up to the rule for
 **That shows no gain against liars.** Its logs exposed the growing queue: the third complaint about the successor came up to 77 ms after the first.
 With so few instances, 3 to 37 requests of each run failed on both sides. In a small run that was because an instance's next event overtook its certificate.
 
+With those two changes, and `--instances 200000 faulty-churn@5`, no request failed. The sides differ in all of these changes except the last step of the spacing:
+
+| Stalling | Without | With |
+|---|---|---|
+| p99 | 675, 646, 650 | 562, 579, 549 |
+| Longest stall | 514, 555, 564 | 443, 452, 427 |
+| p99.9 | 1,535, 1,518, 1,585 | 1,426, 1,426, 1,434 |
+
+That p99.9 is twice what the view changes explain, and its cause is unknown. The full size, with 18 relays and a paused pair, had 721.
+
 ## Open
 
 - A lying pair still costs about 230 ms until the first view ends, 160 for the second leader, and 215 until the receipts. That gives a p99 of about 445 ms before any noise. Going lower takes a shorter tolerance for a correct leader's pause, or a successor that liars cannot predict.
