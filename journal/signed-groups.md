@@ -89,7 +89,8 @@ The leader now proposes at once if its pool holds as many requests as the last l
 ## The leader's loop
 
 Three passes over each batch are gone, which were 0.6 s of a backup's 17.6 s of loop at full size, and about 0.3 s of the leader's 5.7 above. A timed request was compared with every digest of the last 17 batches, in place of the refused ones.
-A batch was sorted by comparison, and its layout was built for each recipient. An entry replica also no longer looks in the log, every 10 ms, for 128 requests whose proposals have yet to execute. None of these was timed by itself.
+A batch was sorted by comparison, and its layout was built for each recipient. An entry replica also no longer looks in the log, every 10 ms, for 128 requests whose proposals have yet to execute. Nor does it repeat its check's lookup on the loop,
+unless the log has grown, which was 0.4 s of the 5.7. None of these was timed by itself.
 
 ## At full size, and under overload
 

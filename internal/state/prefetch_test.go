@@ -19,7 +19,11 @@ func TestCheckRequestsAgreesWithCheck(t *testing.T) {
 	}
 	verified := append(h.verify(requests...), VerifyRequests(h.hash, [][]byte{{0xff}})...)
 	view, refusedCount := h.getView(), 0
-	for i, refusal := range view.CheckRequests(verified) {
+	for i, outcome := range view.CheckRequests(verified) {
+		if _, isLogged := view.FindRequest(&verified[i]); outcome.Duplicate != isLogged {
+			t.Errorf("request %d has Duplicate %t, expected %t", i, outcome.Duplicate, isLogged)
+		}
+		refusal := outcome.Refusal
 		requireEqual(t, fmt.Sprint("refusal of request ", i), fmt.Sprint(refusal), fmt.Sprint(view.Check(&verified[i])))
 		if refusal != nil {
 			refusedCount++

@@ -73,20 +73,21 @@ func (v *View) Names() trie.Trie { return v.names }
 // It returns nil for a request that would be accepted or that FindRequest finds. Only execution
 // checks that an operator's scope covers each lease of a host that it revokes.
 func (v *View) Check(request *VerifiedRequest) *schema.Refusal {
-	return v.newDryRun().checkRequest(request)
+	return v.newDryRun().checkRequest(request).Refusal
 }
 
-// CheckRequests returns the result of Check for each request. It decodes each host and group once, and overlaps its cache misses.
-func (v *View) CheckRequests(requests []VerifiedRequest) []*schema.Refusal {
-	t, refusals := v.newDryRun(), make([]*schema.Refusal, 0, len(requests))
+// CheckRequests returns the result of Check for each request as its Refusal, and that of FindRequest as Duplicate.
+// It decodes each host and group once, and overlaps its cache misses.
+func (v *View) CheckRequests(requests []VerifiedRequest) []Outcome {
+	t, outcomes := v.newDryRun(), make([]Outcome, 0, len(requests))
 	keys := make([]trie.Key, maxKeysPerRequest*min(len(requests), prefetchCount))
 	for group := range slices.Chunk(requests, prefetchCount) {
 		prefetchStoredRecords(&v.records, t.cache, v.logSize, group, keys)
 		for i := range group {
-			refusals = append(refusals, t.checkRequest(&group[i]))
+			outcomes = append(outcomes, t.checkRequest(&group[i]))
 		}
 	}
-	return refusals
+	return outcomes
 }
 
 func (v *View) newDryRun() *transaction {
@@ -94,10 +95,10 @@ func (v *View) newDryRun() *transaction {
 }
 
 // checkRequest is for a dry run.
-func (t *transaction) checkRequest(request *VerifiedRequest) *schema.Refusal {
+func (t *transaction) checkRequest(request *VerifiedRequest) Outcome {
 	t.costlyRefusalCounts = nil // a plan changes nothing else
 	_, outcome := t.planRequest(request)
-	return outcome.Refusal
+	return outcome
 }
 
 // FindRequest returns the index of the entry that has the ID of request. An entry is found at

@@ -144,9 +144,12 @@ func checkAgainstView(view *state.View, submissions []*submission, sweepStart ti
 	for j, s := range submissions {
 		requests[j] = s.Verified
 	}
-	refusals := view.CheckRequests(requests)
+	outcomes, refusals := view.CheckRequests(requests), make([]*schema.Refusal, len(submissions))
 	for j, s := range submissions {
-		if refusals[j] = cmp.Or(checkLogSize(view, &s.Verified), refusals[j]); refusals[j] == nil && !s.wasQueued {
+		if !outcomes[j].Duplicate {
+			s.unloggedSize = view.LogSize()
+		}
+		if refusals[j] = cmp.Or(checkLogSize(view, &s.Verified), outcomes[j].Refusal); refusals[j] == nil && !s.wasQueued {
 			s.setQueueOrder(view, s.Verified.Operation, sweepStart)
 		}
 	}

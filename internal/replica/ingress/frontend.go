@@ -156,6 +156,8 @@ type submission struct {
 	duplicateCounts map[duplicateSource]int
 	// admitted is set once Verified is valid.
 	admitted bool
+	// unloggedSize is the size of a log in which its check has not found it, or 0.
+	unloggedSize int64
 	// The order is valid from wasQueued on. Until admitted it is only what the request claims.
 	wasQueued                     bool
 	priority                      schema.Priority

@@ -82,9 +82,18 @@ func (f *Frontend) popForWindow(freeCount int) *submission {
 	}
 }
 
+// findEntry repeats the lookup of the submission's check only if the log has grown since.
+func (f *Frontend) findEntry(s *submission) (index int64, isLogged bool) {
+	view := f.Executor.GetView()
+	if view.LogSize() == s.unloggedSize {
+		return 0, false
+	}
+	return view.FindRequest(&s.Verified)
+}
+
 // moveToWindow moves a submission from its queue into its window.
 func (f *Frontend) moveToWindow(s *submission) {
-	index, isLogged := f.Executor.GetView().FindRequest(&s.Verified)
+	index, isLogged := f.findEntry(s)
 	if isLogged && s.isAbandoned() { // The copy of a removal stays queued after another replica has answered.
 		f.releaseTickets(s, f.completion.isFailover(s, index))
 		f.completion.served.addIndex(index)
