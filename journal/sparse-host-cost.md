@@ -44,7 +44,7 @@ any other answer comes from the trie. Execution does not use it.
 My first filters covered one renewal of every instance, and a profile of a burst showed them to have no effect: a host without a resolver claims the head of its previous certificate. They now cover over two.
 
 **Snapshots.** After the first changes, a first issuance took a replica 117 µs, and snapshots had grown from 4.7 to 8.4 of those. A snapshot waited only while the replica itself had a backlog or long waits, and
-relays now hold more of the backlog. So a log that grows by 10,000 entries a second postpones it too. That cause is an inference from the profile, and the gain is not measured.
+relays now hold more of the backlog. So a log that grows by 10,000 entries a second postpones it too. That cause is an inference from the profile.
 
 ## On separate machines
 
@@ -65,7 +65,9 @@ and lacked the last three changes of the table above. Parts that no change touch
 | Snapshots | 4.7 | 8.4 |
 | **All of the replica** | 169 | 117 |
 
-The goal of 85 is missed in a first issuance, which writes three leaves where a renewal writes one. What remains is the event loop (20), and the tries, the rules and the arena, whose time is mostly cache misses.
+One run of the later 1661fbc4 had 91 µs in a follower's profile of the first issuance, with 3.3 for snapshots. In the burst with two replicas paused, **the leader's process took 84 µs and the followers'
+profiles 75 to 79**, where the goal was 85. That includes the others' work on the queues and the signature: no run on an idle machine has only these changes.
+The leader's parts were the event loop 18.5, rules 8.7, tries 8.1, Go's collector 7.0, nonces and shares 7.2, request checks 4.8, a snapshot 3.8, tiles 3.4 and the arena 2.5. The largest replica had 3.2 GB, as before.
 
 ## What did not pay
 
