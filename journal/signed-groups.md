@@ -97,6 +97,9 @@ unless the log has grown, which was 0.4 s of the 5.7. None of these was timed by
 a4576973, with other work's cheaper certificates, took **31.4 s** on separate machines of which 1 to 9% was stolen, in one run. The three sites finished within 0.2 s, and half of the hosts after 17.7 s.
 It ran at 14 slots a second, which is the bound on batches that was removed afterwards. The leader's loop was 90% busy, and the windows were at their 4,096 unexecuted requests for 63 to 85% of the time.
 
+1661fbc4, without that bound, took **31.2 s** with 1 to 14% stolen. So its removal alone gained nothing: the windows bound at the same 38,000 a second. A request took 530 ms to its execution, the replicas used 2.5 to 2.75 of their 4 cores,
+and the leader's loop was 77% busy. That commit had the leader's lookups on the loop.
+
 Three fleets of `tools/fleet/measure-hosts h10` ran at once on one machine, first with one commit and then with the other. The second has other work too, and was offered a fifth more.
 
 | | Commits that reached a caller | Quiet host, longest wait |
@@ -119,7 +122,8 @@ Each is one pair of simulated runs, and none is in the history.
 ## Open
 
 - The first 6 s at full size run at 60% of the rate. The hosts are still signing for 2.4 s of those, and every window starts from the rate before the burst.
-- The 4,096 unexecuted requests of five replicas allow about 48,000 a second with sites 70 ms apart. More needs a larger pool at the leader, and so a larger allowance of waste.
+- The 4,096 unexecuted requests of five replicas allow 38,000 a second at 530 ms, which is now the limit. The leader's pool takes 6,144 of each, and a larger one needs a larger allowance of waste.
+  A member's 8 MiB of bundles end at about 10,000 requests a second. Batches that are 30 ms apart would shorten that time, for more slots; that is not tried.
 - A host's receipts still have 1.5 to 2 heads in the simulator, and over 3 from a cold start. A group is split where a replica's window of the relay ends.
 - The windows of accounts, of unanswered and of unexecuted requests remain separate mechanisms.
 - Replies to a relay are not compressed, since their runs exceed one record.
