@@ -53,6 +53,8 @@ The price: a correct leader that alone pauses for over twice the longest recent 
 **A stall filled the queue, which extended the deadline.** Each queued request adds 0.25 ms to the deadline and to the budget. A member that gets 1,900 requests a second
 so added 1 ms for each that passed, up to 450 ms in all. With real processes its complaint came 220 ms after the first. The simulator's members get about 1,000 a second, and hardly showed it.
 At a light load the queue now counts as it was when the oldest request became the oldest.
+My first version applied that to every deadline. One healthy run at the full size then replaced a correct leader, with three of four complaints for late decisions, at deadlines of 236 to 263 ms.
+I could not tell whether the change caused it. It now applies only to the rule for own requests, so lateness adds up as before. The figures below precede that.
 
 **A correct first successor kept the spent budget** for 30 s, so one late decision replaced it. With two liars that complain, that happened within 1.3 s in two of six runs on four cores.
 It now gets its own budget after two deadlines without a complaint. In those six runs its first proposal came at least 39 ms before the new, shorter deadline at each of four members.

@@ -83,6 +83,8 @@ type Conditions struct {
 type Monitor struct {
 	now, roundTrip             time.Duration
 	proposalDeadline, deadline time.Duration
+	// ownProposalDeadline is proposalDeadline for the result of measureQueue.
+	ownProposalDeadline time.Duration
 	// restartedAt is the earliest time from which a request is timed.
 	restartedAt time.Duration
 	// isTimedFromEntry says that EnterView has set restartedAt.
@@ -132,8 +134,7 @@ func (m *Monitor) Tick(c Conditions) {
 		m.inheritsBudget, m.lateness = false, 0
 	}
 
-	budget := max(m.proposalDeadline, budgetStepCount*m.slowestStep)
-	if !c.IsCatchingUp && !c.MaySendBundles && m.hasStoppedProposing(c, budget) {
+	if !c.IsCatchingUp && !c.MaySendBundles && m.hasStoppedProposing(c) {
 		m.lateness = 1
 		m.ReportFault(c.Now, "it has stopped proposing")
 		return
@@ -142,22 +143,27 @@ func (m *Monitor) Tick(c Conditions) {
 		m.lateness = max(0, m.lateness-float64(elapsed)/float64(budgetRefillTime))
 		return
 	}
-	m.lateness = min(1, m.lateness+float64(elapsed)/float64(budget))
+	m.lateness = min(1, m.lateness+float64(elapsed)/float64(m.computeBudget(m.proposalDeadline)))
 	if m.lateness == 1 {
 		m.ReportFault(c.Now, "its decisions are late")
 	}
 }
 
+func (m *Monitor) computeBudget(proposalDeadline time.Duration) time.Duration {
+	return max(proposalDeadline, budgetStepCount*m.slowestStep)
+}
+
 // hasStoppedProposing judges the member's own requests. Under load a correct leader's proposals are often a little late, so only
 // a delay that uses the whole budget at once counts. A successor has verified the requests of a stall, and gets only what is left for those.
-func (m *Monitor) hasStoppedProposing(c Conditions, budget time.Duration) bool {
+func (m *Monitor) hasStoppedProposing(c Conditions) bool {
+	budget := m.computeBudget(m.ownProposalDeadline)
 	switch {
 	case c.IsLeaderSilent: // The budget stands for slow steps, in which a leader still sends messages.
 		budget = 0
 	case m.inheritsBudget && c.Now-c.OwnUnproposedDuration < m.enteredAt:
 		budget = time.Duration((1 - m.lateness) * float64(budget))
 	}
-	return min(c.OwnUnproposedDuration, c.Now-m.restartedAt) > m.proposalDeadline+budget
+	return min(c.OwnUnproposedDuration, c.Now-m.restartedAt) > m.ownProposalDeadline+budget
 }
 
 // updateDeadline allows for the four message delays and three writes from forwarding to decision.
@@ -168,8 +174,9 @@ func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	step := m.measureStep(c, elapsed)
 	m.slowestStep = max(m.slowestStep, min(step, maxStepDuration))
 	step = max(step, m.slowestStep)
-	proposalTime := c.RoundTrip + slowProposalStepCount*step + time.Duration(m.measureQueue(c))*queuedRequestAllowance + deadlineMargin
+	proposalTime := c.RoundTrip + slowProposalStepCount*step + time.Duration(c.QueueLength)*queuedRequestAllowance + deadlineMargin
 	votingTime := c.RoundTrip + slowVotingStepCount*step
+	ownProposalTime := max(proposalTime-time.Duration(c.QueueLength-m.measureQueue(c))*queuedRequestAllowance, minDeadline-votingTime)
 	proposalTime = max(proposalTime, minDeadline-votingTime)
 	votingTime += min(time.Duration(c.TransitCount)*transitAllowance, c.RoundTrip*2/3)
 	if c.MaySendBundles { // which hold no watched request
@@ -177,6 +184,7 @@ func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	}
 	doublingCount := max(0, m.viewChangeCount-c.MaxFaulty)
 	m.proposalDeadline, m.deadline = proposalTime<<doublingCount, (proposalTime+votingTime)<<doublingCount
+	m.ownProposalDeadline = ownProposalTime << doublingCount
 }
 
 // measureQueue omits the requests that arrive at a light load while the oldest still awaits its proposal. They do not delay

@@ -138,6 +138,15 @@ func TestComplaints(t *testing.T) {
 			m.runIdle(time.Second)
 		}},
 		{"a queue that a stall fills", true, func(m *member) { m.runGrowingQueue(true) }},
+		{"a queue that a short stall fills excuses late decisions", false, func(m *member) {
+			m.IsLoadLight, m.WaitingSince = true, m.Now
+			m.runFor(100*millisecond, func(elapsed time.Duration) {
+				m.OwnUnproposedDuration, m.QueueLength = elapsed, int(2*elapsed/millisecond)
+			})
+			if expected := healthyDeadline + 200*queuedRequestAllowance; m.GetDeadline() < expected {
+				t.Errorf("the deadline is %v, expected at least %v", m.GetDeadline(), expected)
+			}
+		}},
 		{"a queue that load fills", false, func(m *member) { m.runGrowingQueue(false) }},
 		{"timely proposals", false, func(m *member) { m.runUnproposed(1000, 50*millisecond) }},
 		{"late proposals with timely decisions", true, func(m *member) { m.runUnproposed(10, 60*millisecond) }},
