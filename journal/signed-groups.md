@@ -67,7 +67,7 @@ The first issuance, which the generator's window bounds, took 26.3, 19.3 and 17.
 ## The leader does not look for bundled requests in the log
 
 It looked for each one, to drop replays. That was 1.8 s of its 30.5 s above, and 0.5 s of it on the loop. The origin has done the same a moment earlier, and the leader's cache of verified requests knows the copies that it has proposed since.
-So a leader that has sealed the last slot now looks only for a request that it knows, and for those of a Forward.
+So a leader that has sealed the last slot now looks only for a request that it knows, and for those of a Forward or of [its own bundle](bugs/consensus/leader-repeats-its-own-bundle.md).
 
 Nothing depends on that lookup for safety. Execution adds no entry for a logged request, and charges it to its sender. A faulty member could already make the leader propose requests that are refused, within the same allowance,
 so it gains no work and cannot depose the leader (`TestReplayedBundlesAddNoEntryAndDeposeNoLeader`).

@@ -221,10 +221,11 @@ func (p *Proposer) ReceiveForward(from schema.MemberID, forward *peermsg.Forward
 //
 // The origin has just looked for the requests in its log, and the cache holds those that this leader has proposed since. So
 // only a known request is looked up again. A replay that passes is charged to the origin at its execution, as a refusal is.
+// This leader's own bundle has no sender to charge, and a faulty member can have its requests executed while it waits.
 func (p *Proposer) ReceiveBundle(from schema.MemberID, digest schema.Hash, requests [][]byte) {
 	p.receiveRequests(from, digest, requests, func(r *Request, isFirstCopy bool) bool {
 		self := p.Peers.GetSelf()
-		skipsLookup := (isFirstCopy || from == self) && p.Executor.GetView().Seal().Proposer == self
+		skipsLookup := isFirstCopy && from != self && p.Executor.GetView().Seal().Proposer == self
 		return !p.Executor.refusals.isRefusedAfter(r, 0) && (skipsLookup || !p.Executor.IsLogged(r)) && p.addUnloggedToPool(from, r, false)
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -140,5 +141,33 @@ func TestReplayedBundlesAddNoEntryAndDeposeNoLeader(t *testing.T) {
 	if view := cluster.Replicas[1].Node.Status().View; view != status.View || wastedCount == 0 || wastedCount > len(logged) || addedCount >= len(logged)/2 {
 		t.Errorf("view %d follows %d, with %d wasted requests and %d entries, expected the same view, 1 to %d wasted requests and only seals",
 			view, status.View, wastedCount, addedCount, len(logged))
+	}
+}
+
+// The liar forwards the requests of the leader's own bundles, and withholds its acknowledgements until those have executed.
+func TestLeaderRepeatsNoRequestOfItsOwnBundleThatALiarHasForwarded(t *testing.T) {
+	cluster, workload := bootCluster(t)
+	cluster.Network.SiteDelay = 35 * time.Millisecond
+	leader, liar := cluster.Replicas[0], cluster.Replicas[1]
+	sendToLeader := func(message peermsg.Message) {
+		leader.Node.Receive(liar.process.directory.Self, peermsg.Messages.Marshal(message))
+	}
+	require(t, workload.Drain(5*time.Second))
+	forwardedCount, earlierWaste := 0, leader.Node.Stats().WastedRequests
+	runBurst(t, cluster, workload, func(from, to *Replica, message peermsg.Message) bool {
+		bundle, isBundle := message.(*peermsg.Bundle)
+		if !isBundle || from != leader || to != liar {
+			return false
+		}
+		forwardedCount += len(bundle.Requests)
+		cluster.After(0, func() {
+			sendToLeader(&peermsg.BundleStored{}) // The leader waits for no silent member.
+			sendToLeader(&peermsg.Forward{Urgent: true, Slot: math.MaxUint64, Requests: bundle.Requests})
+		})
+		return true
+	})
+	require(t, cluster.RunFor(time.Second))
+	if wastedCount := leader.Node.Stats().WastedRequests - earlierWaste; forwardedCount == 0 || wastedCount > 0 {
+		t.Errorf("the liar has forwarded %d requests and the leader has wasted %d, expected some and none", forwardedCount, wastedCount)
 	}
 }
