@@ -24,7 +24,7 @@ Every member broadcasts a cosignature for each slot. That measures how long afte
 | Lateness is the delay that a member has caused. It counts from the member's own cosignature of the targets. | A pause delays both messages, so a correct member on a noisy machine stays ahead of one that delays its shares |
 | Late cosignatures have a sum of their own, for signers and others alike. Either sum counts only beyond twice the most in the best signer set. The rest of the rank is the usual lag. | Members that pause alike are chosen by distance, and one that pauses more is not probed with requests |
 
-The sizes are unverified. A liar's claim affects only whether that liar is chosen, and for how long it is awaited, which is never longer than before. No message or signed byte changes.
+The sizes are unverified, and [only an increase counts](bugs/consensus/liar-forges-its-progress.md). A liar's claim affects only whether that liar is chosen, and for how long it is awaited, which is never longer than before. No message or signed byte changes.
 
 ## Results
 

@@ -43,7 +43,7 @@ type peer struct {
 	// and pauses sums the delays beyond it and a margin.
 	minLag           time.Duration
 	usualLag, pauses peakEstimate
-	executedSize     int64 // of its log, as last reported
+	executedSize     int64 // the largest size of its log that it has reported
 }
 
 // A peerLane is a coordinator's state for one lane to one member of the active sharing.
@@ -222,6 +222,7 @@ func (i *Issuer) SetPeerConnected(member schema.MemberID, connected bool) {
 	clearsPenalty := reconnected && now >= peer.nextPenaltyReset
 	if clearsPenalty {
 		peer.nextPenaltyReset = now + penaltyResetInterval
+		peer.executedSize = 0 // an admin recovery may have shortened its log
 	}
 	if reconnected {
 		peer.minRoundTrip = 0

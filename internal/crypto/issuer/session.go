@@ -62,6 +62,7 @@ func (l *coordinatorLane) startSession(now time.Duration, b *batch, signers []*p
 	}
 	var nonceHashes [][]schema.Hash
 	for _, member := range signers {
+		s.updateReportTime(now, member)
 		request.Signers = append(request.Signers, member.id)
 		s.poolGenerations = append(s.poolGenerations, member.pool.generation)
 		taken, ranges := member.pool.takeCommitments(len(s.tasks))

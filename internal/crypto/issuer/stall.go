@@ -41,7 +41,11 @@ func (i *Issuer) ObserveProgress(member schema.MemberID, size int64) {
 	c.ownProgress = append(c.ownProgress, progressRecord{size, now})
 }
 
+// recordReport ignores a size that is no increase, with which a liar could restart its estimates or dilute them.
 func (l *coordinatorLane) recordReport(now time.Duration, reporter *peer, size int64) {
+	if size <= reporter.executedSize {
+		return
+	}
 	lag := l.measureLag(now, reporter)
 	if reporter.executedSize == 0 {
 		reporter.minLag = lag
@@ -56,9 +60,14 @@ func (l *coordinatorLane) recordReport(now time.Duration, reporter *peer, size i
 		return
 	}
 	for _, s := range member.unanswered {
-		if position := slices.Index(s.signers, member); s.reportTimes[position] == 0 && size >= s.requiredSize {
-			s.reportTimes[position] = now
-		}
+		s.updateReportTime(now, member)
+	}
+}
+
+// updateReportTime starts to time the shares of member once it has reported the targets of s, truly or not.
+func (s *session) updateReportTime(now time.Duration, member *peerLane) {
+	if position := slices.Index(s.signers, member); s.reportTimes[position] == 0 && member.executedSize >= s.requiredSize {
+		s.reportTimes[position] = now
 	}
 }
 

@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,8 @@ type slotLoad struct {
 	shareDelay time.Duration
 	// executionDelays has what a pause adds to the execution of the next slots.
 	executionDelays map[schema.MemberID]time.Duration
+	// forgeReports, unless nil, returns the sizes that the two members report in place of size.
+	forgeReports func(size int64) []int64
 }
 
 const (
@@ -70,7 +73,15 @@ func (l *slotLoad) executeSlot(id schema.MemberID, targets []Target) {
 	}
 	size = max(size, l.nodes[id].availableBelow)
 	l.nodes[id].availableBelow = size
-	l.clock.After(reportDelay, func() { l.nodes[2].ObserveProgress(id, size) })
+	reportedSizes := []int64{size}
+	if l.forgeReports != nil && isFaultyLeader(id) {
+		reportedSizes, reportDelay = l.forgeReports(size), reportDelay+l.shareDelay
+	}
+	l.clock.After(reportDelay, func() {
+		for _, reportedSize := range reportedSizes {
+			l.nodes[2].ObserveProgress(id, reportedSize)
+		}
+	})
 	l.nodes[id].ResumeTargets()
 	if id == 2 {
 		l.signTargets(2, InteractiveLane, targets...)
@@ -143,6 +154,32 @@ func TestSignerThatReportsItsLogAndDelaysItsSharesIsAvoided(t *testing.T) {
 	l.runSlots(1000)
 	if count := l.countSlowerThan(oneWayDelay); count > 5 {
 		t.Errorf("%d of 1000 sessions have waited for the late signers, expected at most 5 probes", count)
+	}
+}
+
+// The slots are far enough apart that the liars owe no response when the signers of the next are chosen.
+func TestSignerThatForgesItsReportsAndDelaysItsSharesIsAvoided(t *testing.T) {
+	for name, forgeReports := range map[string]func(int64) []int64{
+		"a size that the log never reaches": func(int64) []int64 { return []int64{math.MaxInt64} },
+		"size 0 before repeated true ones":  func(size int64) []int64 { return append([]int64{0}, slices.Repeat([]int64{size}, 30)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newSlotLoad(t)
+			runSparseSlots := func(slotCount int) (slowCount int) {
+				for range slotCount {
+					l.runSlots(1)
+					l.clock.RunFor(100 * time.Millisecond)
+					slowCount += l.countSlowerThan(oneWayDelay * 3 / 2)
+				}
+				return slowCount
+			}
+			l.runSlots(100)
+			l.forgeReports, l.shareDelay = forgeReports, 40*time.Millisecond
+			runSparseSlots(50)
+			if count := runSparseSlots(200); count > 2 {
+				t.Errorf("%d of 200 sessions have waited for the late signers, expected at most 2 probes", count)
+			}
+		})
 	}
 }
 

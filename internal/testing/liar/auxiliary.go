@@ -22,6 +22,8 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"censor-unwatched":   {summary: "as the leader, ignore the forwarded requests that only their entry replica times", onReceive: dropUnwatched},
 	"pad-batches":        {summary: "repeat a request in each proposal, until backups relay only its digest", onSend: (*Liar).padProposal},
 	"reserve-slots":      {summary: "claim votes in all slots, so that each new view starts with null batches", onSend: forMessage((*Liar).reserveSlots)},
+	"claim-progress":     {summary: "cosign only a size that the log never reaches", onSend: forMessage(claimProgress)},
+	"reset-progress":     {summary: "precede each cosignature with one of size 0, and repeat it", onSend: forMessage((*Liar).resetProgress)},
 	"deny-pruning":       {summary: "announce a log without a pruned or missing entry", onSend: forMessage(denyPruning)},
 
 	"empty-batches":   {summary: "keep the pipeline full of empty batches", onTick: (*Liar).proposeEmptyBatches},

@@ -26,6 +26,22 @@ func (l *Liar) corruptCosignature(_ *packet, cosign *peermsg.Cosign) bool {
 	)
 }
 
+// claimProgress makes coordinators see no lag, and no report from which a share could be late.
+func claimProgress(_ *Liar, _ *packet, cosign *peermsg.Cosign) bool {
+	cosign.Size = math.MaxInt64
+	return true
+}
+
+// resetProgress makes each report look like the first, and repeats it so that an average forgets its lag.
+func (l *Liar) resetProgress(p *packet, cosign *peermsg.Cosign) bool {
+	const repetitionCount = 30
+	l.send(p.peer, &peermsg.Cosign{})
+	for range repetitionCount {
+		l.send(p.peer, cosign)
+	}
+	return true
+}
+
 // buildCosignatureMessage returns nil if the log has no seal at size.
 func (l *Liar) buildCosignatureMessage(size int64) []byte {
 	encoded, _ := l.Node.Log().ReadEntry(size - 1)

@@ -22,9 +22,9 @@ const (
 
 // requestBehaviours are those of package liar that touch the path of a request.
 var requestBehaviours = []string{
-	"bad-cosignatures", "bad-shares", "bad-votes", "censor-datacenter", "censor-unwatched", "discard-requests", "duplicate-requests", "equivocate",
+	"bad-cosignatures", "bad-shares", "bad-votes", "censor-datacenter", "censor-unwatched", "claim-progress", "discard-requests", "duplicate-requests", "equivocate",
 	"false-estimates", "false-refusals", "flood", "forge-receipts", "forge-view-changes", "invalid-batches", "invalid-requests",
-	"pad-batches", "replay", "reserve-slots", "sign-unlogged", "silent", "starve-minority", "withhold-slot",
+	"pad-batches", "replay", "reserve-slots", "reset-progress", "sign-unlogged", "silent", "starve-minority", "withhold-slot",
 }
 
 // dutyPeriods divide phaseDuration, so that a shortened run sees whole periods.
