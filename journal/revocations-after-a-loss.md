@@ -10,7 +10,7 @@ The admins had to remember and repeat each revocation, and the revoked host coul
 | **The state keeps the latest operations, and the control record has them** | Chosen. That record is already stored before each cosignature, protected against a rollback, and adopted in the first batch. A member that has joined by a snapshot has the list too. |
 
 **What is recorded.** Every operation that may end an authority: the five revocations, `DeleteGroup`, and `SetGroup` and `SetOperator` for an
-existing name. Telling a narrower grant from a wider one needs a rule for each field, and repeating a wider one is right too. Creations
+existing name. Telling a narrower grant from a wider one needs a rule for each field, and repeating a wider one is right too while the list has all lost entries. Creations
 are not recorded, since they would evict revocations.
 
 **What a recovery repeats.** Each element whose index is not in the kept tree, with the admins' scope, on the kept state.
@@ -20,6 +20,7 @@ are not recorded, since they would evict revocations.
 | The enrolment of the revoked host | stores a tombstone, which bars every earlier token for that name. It revokes each token of the host that was unusable after the revocation, since the loss returns its uses. |
 | The lease of the revoked instance | stores a blocked tombstone for the recorded host. |
 | The creation of the group or operator | does nothing. |
+| Operations that the list lacks, since they were evicted or precede the raise | repeats no `SetGroup`, which [could reach hosts that never had its grant](bugs/recovery/repeated-grant-reaches-a-deleted-group.md). |
 | Indexes beyond the padding, after a loss of unknown size | lowers them, or a later recovery would repeat them on a host that has since enrolled again. |
 
 The auditor indexes each repeated operation at the recovery entry, so `log search` and `host report` show it.

@@ -7,7 +7,10 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-const revocationsText = "revocations of certificates, instances, hosts and tokens, and changes and removals of operators and groups"
+const (
+	revocationsText  = "revocations of certificates, instances, hosts and tokens, and changes and removals of operators and groups"
+	groupChangesText = "all changes of groups' grants; repeat those after the revocations and removals"
+)
 
 // ListLostChanges describes each kind of change that plan undoes if the lost entries have one. The effect of every other
 // operation of the admins is in plan.Control. The list is empty for a lossless plan.
@@ -32,7 +35,7 @@ func ListLostChanges(plan *schema.RecoveryPlan) []string {
 	case history == nil:
 		changes = append(changes, revocationsText)
 	case history.FirstIndex > plan.Kept.Size:
-		changes = append(changes, fmt.Sprintf("%s, before entry %d", revocationsText, history.FirstIndex))
+		changes = append(changes, fmt.Sprintf("%s, before entry %d", revocationsText, history.FirstIndex), groupChangesText)
 	}
 	for _, hash := range keys.ExtraRootHashes {
 		changes = append(changes, fmt.Sprintf("the addition and the new CRLs of the extra root with SHA-256 %x", hash[:]))

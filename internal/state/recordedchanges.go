@@ -29,7 +29,7 @@ func ReadRecordedChanges(plan *schema.RecoveryPlan) (*RecordedChanges, error) {
 	}
 	changes := &RecordedChanges{Keys: keys.describeKeys(plan.Control.Authority), InForce: keys.listOperations(&plan.Control)}
 	for _, recorded := range revocations {
-		if recorded.Index >= plan.Kept.Size {
+		if keys.Revocations.isRepeated(&recorded, plan.Kept.Size) {
 			changes.Repeated = append(changes.Repeated, recorded.Operation)
 		}
 	}

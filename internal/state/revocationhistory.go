@@ -180,6 +180,13 @@ func (t *transaction) findLastHost(name schema.InstanceName) string {
 	return target.LastHost
 }
 
+// isRepeated reports whether a recovery that keeps keptSize entries applies recorded, which is an element of h. If h lacks
+// some of the lost entries, a SetGroup could give its grant to hosts that those have revoked, or whose group they have deleted.
+func (h *revocationHistory) isRepeated(recorded *recordedRevocation, keptSize int64) bool {
+	_, isSetGroup := recorded.Operation.(*schema.SetGroup)
+	return recorded.Index >= keptSize && (!isSetGroup || h.FirstIndex <= keptSize)
+}
+
 // adoptRevocations repeats the revocations of history that follow the kept tree of plan, and makes history the state's.
 func (t *transaction) adoptRevocations(plan *schema.RecoveryPlan, history *revocationHistory) {
 	if history == nil || !t.rules.RepeatsLostRevocations {
@@ -189,7 +196,7 @@ func (t *transaction) adoptRevocations(plan *schema.RecoveryPlan, history *revoc
 	// A loss of unknown size may have gone beyond the padding, whose later indexes are used again.
 	adopted := &revocationHistory{FirstIndex: min(history.FirstIndex, plan.GetStartSize())}
 	for _, recorded := range revocations {
-		if recorded.Index >= plan.Kept.Size {
+		if history.isRepeated(&recorded, plan.Kept.Size) {
 			t.repeatRevocation(&recorded)
 		}
 		recorded.Index = min(recorded.Index, plan.GetMaxSize())

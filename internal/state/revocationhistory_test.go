@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -138,6 +139,49 @@ func TestKnownBugLossUndoesTheOldestOfVeryManyRevocations(t *testing.T) {
 	h.refuse(schema.Unauthorized, "revoked", h.sign(names[len(names)-1], makeIssue("a", "")))
 	if record, _ := loadHost(h.getView().records, names[0]); record.Revoked {
 		t.Error("the first revocation has outlived the loss, so the bug is fixed: invert this test, and remove the known issue")
+	}
+}
+
+// The history lacks the deletion, so a repeated change would reach the hosts of the deleted group.
+func TestLossGivesNoHostTheGrantOfALaterGroupOfTheSameName(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		initialVersion func(*schema.Parameters)
+		omitDeletion   func(*harness)
+	}{
+		"deletion before the raise": {useVersion4, func(h *harness) { h.accept(h.signParameters(useLatestVersion)) }},
+		"evicted deletion": {useLatestVersion, func(h *harness) {
+			var revocations []*schema.Request
+			for range 500 {
+				revocations = append(revocations, h.signAsAdmins(&schema.RevokeToken{TokenKey: h.deriveKey("token")}))
+			}
+			h.accept(revocations...)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, dropped := newBranches(t, test.initialVersion)
+			dropped.accept(dropped.signAsAdmins(&schema.DeleteGroup{Group: "web"}))
+			dropped.accept(dropped.signWebGrant("payments"))
+			test.omitDeletion(dropped)
+			dropped.accept(dropped.signWebGrant("payments", "billing"), dropped.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
+			plan := h.planRecovery(dropped)
+			h.recoverFrom(dropped)
+			issue := makeIssue("a", "")
+			issue.Name.Service = "payments"
+			h.refuse(schema.Unauthorized, "not granted service payments", h.sign("h1", issue))
+			h.refuse(schema.Unauthorized, "revoked", h.sign("h2", makeIssue("b", "")))
+			h.accept(h.sign("h1", makeIssue("a", "10.0.0.1:1")))
+			h.requireModelAgrees()
+
+			recorded, err := ReadRecordedChanges(plan)
+			h.requireNoError(err)
+			requireEqual(t, "the request lists a SetGroup as repeated", slices.ContainsFunc(recorded.Repeated, func(operation schema.Operation) bool {
+				_, isSetGroup := operation.(*schema.SetGroup)
+				return isSetGroup
+			}), false)
+			requireEqual(t, "the request names the changes of groups as lost", slices.Contains(ListLostChanges(plan), groupChangesText), true)
+		})
 	}
 }
 

@@ -92,11 +92,6 @@ func (c *checker) replayLog(log [][]byte) {
 		if err := cancellations.applySlot(s); err != nil {
 			c.recordResult(Outcomes, nil, err)
 		}
-		if s.recovery != nil {
-			version := max(names.stateVersion, s.recovery.parameters.stateVersion, recoveryStateVersion)
-			names.parameters = s.recovery.parameters
-			names.stateVersion = version
-		}
 		if err := names.applySlot(s, c.chain.memberships[c.chain.findEpoch(s.size)].getQuorum()); err != nil {
 			c.recordResult(Issuance, nil, err)
 		}

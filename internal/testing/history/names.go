@@ -145,6 +145,11 @@ func (m *nameModel) hasOptionalEndpoint() bool {
 
 // applySlot applies s, whose members have the given quorum. It returns an error for an issuer or an extra name outside a grant.
 func (m *nameModel) applySlot(s slot, quorum int) (err error) {
+	if s.recovery != nil {
+		version := max(m.stateVersion, s.recovery.parameters.stateVersion, recoveryStateVersion)
+		m.parameters = s.recovery.parameters
+		m.stateVersion = version
+	}
 	m.slotStateVersion = m.stateVersion
 	for _, r := range s.requests {
 		var granted grant

@@ -35,7 +35,7 @@ func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	p.keptSize, _, p.lostSize, _, p.replacesRoot = d.readInt64(), d.readHash(), d.readInt64(), d.readInt64(), d.readPresence()
 	p.next, p.admins, p.parameters = d.readMembersAndAuthority(epoch+1), d.readAdmins(), d.readParameters()
 	_, keyState, _ := d.readFixed(2), &decoder{input: d.readBytes(32768)}, d.readInt64()
-	p.revocations = slices.DeleteFunc(keyState.readRevocations(), func(r *request) bool { return r.index < p.keptSize })
+	p.revocations = keyState.readRepeatedRevocations(p.keptSize)
 	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2 + 32) })
 	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2) })
 	p.others = readList(d, 2, func(d *decoder) *membership {
@@ -48,17 +48,19 @@ func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	return p
 }
 
-// readRevocations reads the start of a key state. The members have checked it, so it returns no error.
-func (d *decoder) readRevocations() (revocations []*request) {
+// readRepeatedRevocations reads the start of a key state. The members have checked it, so it returns no error.
+func (d *decoder) readRepeatedRevocations(keptSize int64) (revocations []*request) {
 	if d.readVersion(); !d.readPrefix(0xf9) {
 		return nil
 	}
-	d.readInt64()
+	isComplete := d.readInt64() <= keptSize
 	for list := (&decoder{input: d.readBytes(16384)}); len(list.input) > 0 && list.err == nil; {
 		element := &decoder{input: list.readFixed(int(list.readUnsigned(2)))}
 		r := &request{index: element.readInt64(), tag: element.readUnsigned(1)}
 		element.readOperation(r)
-		revocations = append(revocations, r)
+		if r.index >= keptSize && (isComplete || r.tag != tagSetGroup) {
+			revocations = append(revocations, r)
+		}
 	}
 	return revocations
 }
