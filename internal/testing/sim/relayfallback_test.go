@@ -204,14 +204,7 @@ func TestHostDialsOnlyTheReplicaThatGrantsIt(t *testing.T) {
 
 // A flood of sessions, and of probes from forged addresses and from those of the relays, precedes each probe of the host.
 func TestShortCertificateIsRenewedInTimeDespiteLyingRelaysAndAFlood(t *testing.T) {
-	skipIfShortened(t)
-	t.Parallel()
-	cluster := New(Options{Seed: *seedFlag, Parameters: schema.DefaultParameters(time.Minute)})
-	startAll(cluster.Replicas...)
-	require(t, cluster.WaitUntilServing(time.Minute, cluster.Replicas...))
-	_, err := cluster.StartRelays(0, 0, 0)
-	require(t, err)
-	agent := startAgent(t, cluster, "h0")
+	cluster, agent := bootShortLivedAgent(t)
 	require(t, cluster.RunFor(10*time.Second))
 	withholdCertificates(cluster)
 	for _, replica := range cluster.Replicas {
@@ -230,12 +223,7 @@ func TestShortCertificateIsRenewedInTimeDespiteLyingRelaysAndAFlood(t *testing.T
 			}
 		}
 	}
-	for range 100 {
-		require(t, cluster.RunFor(time.Second))
-		if usable, _ := agent.identities[agent.Name].GetUsableCredential(); usable == nil {
-			t.Fatalf("the certificate has expired at %v", cluster.Now())
-		}
-	}
+	requireValidCertificate(t, cluster, agent, 100*time.Second)
 }
 
 func withholdCertificates(cluster *Cluster) {
