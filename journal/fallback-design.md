@@ -21,7 +21,7 @@ Where datagrams are blocked the ticket alone gets the same decision, before the 
 | Bound | Mechanism |
 |---|---|
 | Time | A token bucket for each of calls, syncs and expiring certificates. During a backlog it fills by log entries, so it is a share of the machine's capacity. A grant covers one dial, and calls that can wait need a new one after 30 s. |
-| Sockets | 352 for enrolled keys and 48 for others. Grants for syncs end at 256 resolvers, and those for calls at 320 hosts of any purpose. A further connection evicts the oldest of the largest account, once that is 3 s old. |
+| Sockets | 352 for enrolled keys and 48 for others. Grants for syncs end at 256 resolvers. From 320 hosts on, calls get 32 a second. A further connection evicts the oldest of the host with the most, once that is 3 s old, and spares the resolvers. |
 | Datagrams | A refusal has a RetryAfter from a virtual queue of 50 requests a second: from 0.5 s up to 60 s for calls, and 30 s otherwise. A host asks nobody while f+1 refusals hold. In an outage, heartbeats send datagrams in every second round. |
 | Fairness | A bucket has three parts: for anyone, for a proven address, and for an enrolled key. An address or a key takes one grant in 30 s. |
 
@@ -85,11 +85,13 @@ In another pair it took 139 and 73 s against 120 and 58 s without any fallback, 
 ## What remains
 
 - Heartbeat datagrams need no grant. In a cold restart of 12,000 hosts with all replicas on one core, they slow the replicas until live hosts are marked.
-- Step 4 has a capacity: 352 sockets of 3 s each are 117 connections a second for each replica. More hosts than that, all behind lying relays, are served in turn.
+- Step 4 has a capacity: 352 sockets of 3 s each are 117 connections a second for each replica, or 32 beside 256 resolvers. More hosts than that, all behind lying relays, are served in turn.
 - Lying relays that stay connected leave the syncs of about 1,800 hosts to the replicas, where the earlier bound was 14,000. That is the price of 500 sockets.
 - A host that has yet to enrol has no key, so an attacker with its address and all its relays can delay its enrolment. It admitted itself after 4 to 16 minutes before.
 - Hosts of state version 4 send no ticket. They get the new rates, and keep their own bypass and forced admission.
 - A few explicit operations poll all members without a grant: the grant of a connector, a head after a rejected call, and the error of a CRL fetch.
+- Anyone's refused datagrams lengthen the RetryAfter of all refusals. A flood can so add 30 s to an outage for the hosts whose relays lie.
+- Without UDP and behind relays that drop heartbeats, each host that returns from a pause needs f+1 grants in its last round. A replica has 144 at once.
 - A flood that loses the host's datagrams and handshakes is a denial of the network, which no grant prevents.
 
 ## Wrong guesses
@@ -102,3 +104,5 @@ In another pair it took 139 and 73 s against 120 and 58 s without any fallback, 
 - 200 ms of silence meant blocked datagrams. With seven replicas on one core a quarter of the answers took longer, which caused 3,000 dials with tickets in a burst and 200,000 in a cold restart.
   A host whose relays answer now waits a second, and a refused handshake backs off for heartbeats too.
 - After an outage, a resolver spent its dial budget on replicas that it could not ask yet because they had been silent. One in ten then took over 7 s. The end of a refusal as unavailable now ends those backoffs.
+- A second reader found that grants for calls ended at 320 hosts while evictions began at 352, so hosts that kept their connections held all other calls for ever.
+  And accounts were keys, so one host could fill them by rotating its key. They are now host names.

@@ -52,8 +52,8 @@ type dialGrants struct {
 	// enrolled and unenrolled hold the open connections.
 	enrolled, unenrolled fallbackConnections
 
-	// isEnrolled is nil before the start.
-	isEnrolled func(schema.PublicKey) bool
+	// findAccount returns the name of the host whose current key it gets, or "". It is nil before the start.
+	findAccount func(schema.PublicKey) string
 	// hostKeys holds the results of deriver, which belongs to signingKey.
 	signingKey ed25519.PrivateKey
 	deriver    *heartbeat.KeyDeriver
@@ -70,22 +70,29 @@ func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string,
 	// A heartbeat needs no quorum, so that a host without datagrams has no backoff at the end of an outage.
 	needsQuorum := request.Purpose == protocol.DialForCalls || request.Purpose == protocol.DialForRefreshes
 	switch {
-	case g.isEnrolled == nil || needsQuorum && !g.load.hasQuorum:
+	case g.findAccount == nil || needsQuorum && !g.load.hasQuorum:
 		response.Decision = protocol.DialUnavailable
 	case needsQuorum && g.load.isResuming:
-	case g.load.usesRelays && g.enrolled.countAccounts(request.Purpose) >= policy.maxHostCount:
-	case request.Purpose.IsForSyncs() && !g.load.hasRoomForResolvers:
+	case request.Purpose.IsForSyncs() && !g.hasRoomForResolvers():
 	default:
-		budget.refill(policy.computeRate(&g.load), now)
+		rate := policy.computeRate(&g.load)
+		if request.Purpose == protocol.DialForCalls && g.load.usesRelays && len(g.enrolled.counts) >= crowdedHostCount {
+			rate = min(rate, crowdedGrantRate)
+		}
+		budget.refill(rate, now)
 		response.Decision = budget.decideGrant(policy, applicant{
 			source: source, isSourceProven: isTicket || request.Cookie == response.Cookie,
-			hostKey: request.HostKey, checkKey: func() keyStatus { return g.checkKey(request) },
+			account: g.findAccount(request.HostKey), checkKey: func() keyStatus { return g.checkKey(request) },
 		})
 	}
 	if response.Decision != protocol.DialGranted {
 		response.RetryAfter = budget.scheduleRetry(policy.maxRetryDelay, now)
 	}
 	return response
+}
+
+func (g *dialGrants) hasRoomForResolvers() bool {
+	return g.load.hasRoomForResolvers && (!g.load.usesRelays || len(g.enrolled.syncCounts) < maxResolverCount)
 }
 
 func (g *dialGrants) selectBudget(purpose protocol.DialPurpose) (*grantBudget, *grantPolicy) {
@@ -101,9 +108,6 @@ func (g *dialGrants) selectBudget(purpose protocol.DialPurpose) (*grantBudget, *
 
 // checkKey derives the key of each enrolled host once, so a forged request costs a lookup and a hash.
 func (g *dialGrants) checkKey(request *protocol.DialRequest) keyStatus {
-	if request.HostKey == (schema.PublicKey{}) || !g.isEnrolled(request.HostKey) {
-		return keyUnknown
-	}
 	key := g.hostKeys[request.HostKey]
 	if key == nil {
 		derived, err := g.deriver.DeriveKey(request.HostKey)
@@ -157,8 +161,10 @@ func (n *Node) AddFallback(ticket *protocol.DialRequest, key schema.PublicKey, s
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	connections, account, maxCount := &g.unenrolled, source, maxUnenrolledFallbacks
-	if g.isEnrolled != nil && g.isEnrolled(key) {
-		connections, account, maxCount = &g.enrolled, string(key[:]), maxEnrolledFallbacks
+	if g.findAccount != nil {
+		if enrolledAccount := g.findAccount(key); enrolledAccount != "" {
+			connections, account, maxCount = &g.enrolled, enrolledAccount, maxEnrolledFallbacks
+		}
 	}
 	now := n.scheduler.Now()
 	if g.load.usesRelays && !connections.makeRoom(account, maxCount, now) {
@@ -178,7 +184,13 @@ func (n *Node) startDialGrants() {
 	g.update(replicaLoad{usesRelays: true, hasRoomForResolvers: true}, n.chain.GenesisHash(), n.keys.Signing)
 	g.mutex.Lock()
 	g.cookieSecret = sha256.Sum256(fmt.Appendf(nil, "dial cookie %x %d", []byte(n.keys.Signing), n.WallTime().UnixNano()))
-	g.isEnrolled = func(key schema.PublicKey) bool { return n.executor.GetView().MayReadNames(key) }
+	g.findAccount = func(key schema.PublicKey) string {
+		view := n.executor.GetView()
+		if name, isHost := view.FindHost(key); isHost {
+			return name
+		}
+		return ""
+	}
 	g.mutex.Unlock()
 	meter := loadMeter{logSize: n.committer.GetSize(), sampledAt: n.scheduler.Now()}
 	sched.Every(n.scheduler, loadSampleInterval, func() {

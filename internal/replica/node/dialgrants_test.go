@@ -16,7 +16,12 @@ var testSigningKey = verifytest.DeriveKey("member")
 
 // newBusyGrants returns those of a replica with a backlog, for which every key is enrolled.
 func newBusyGrants(entryRate float64) *dialGrants {
-	grants := &dialGrants{isEnrolled: func(schema.PublicKey) bool { return true }}
+	grants := &dialGrants{findAccount: func(key schema.PublicKey) string {
+		if key == (schema.PublicKey{}) {
+			return ""
+		}
+		return key.String()
+	}}
 	load := replicaLoad{hasQuorum: true, usesRelays: true, isBusy: true, hasRoomForResolvers: true, entryRate: entryRate}
 	grants.update(load, schema.Hash{}, testSigningKey)
 	return grants
@@ -109,20 +114,30 @@ func TestRetryDelayFollowsTheNumberOfRefusedHosts(t *testing.T) {
 	}
 }
 
-func TestConnectedHostsEndTheGrantsOfEachPurposeInTurn(t *testing.T) {
+// Every host keeps its connection, as one that syncs on it does.
+func TestCallsTakeTurnsAtAFullReplicaAndEvictNoResolver(t *testing.T) {
 	grants := newBusyGrants(0)
-	for hostCount := range maxEnrolledFallbacks + 1 {
-		now := time.Duration(hostCount) * time.Second
-		for purpose, maxHostCount := range map[protocol.DialPurpose]int{protocol.DialForRefreshes: 256, protocol.DialForCalls: 320, protocol.DialForExpiry: 1000} {
+	grants.load.isBusy = false
+	grantCounts := map[protocol.DialPurpose]int{}
+	const duration = time.Minute
+	for now := time.Duration(0); now < duration; now += 5 * time.Millisecond {
+		for _, purpose := range []protocol.DialPurpose{protocol.DialForRefreshes, protocol.DialForCalls} {
+			account := fmt.Sprint(purpose, now)
 			isGranted := requestWithCookie(grants, protocol.DialRequest{Purpose: purpose}, "", now) == protocol.DialGranted
-			if isGranted != (hostCount < maxHostCount) {
-				t.Fatalf("purpose %d is granted with %d connected hosts: %t", purpose, hostCount, isGranted)
+			if isGranted && grants.enrolled.makeRoom(account, maxEnrolledFallbacks, now) {
+				grantCounts[purpose]++
+				grants.enrolled.add(account, purpose, now, func() {})
 			}
 		}
-		grants.enrolled.add(fmt.Sprint(hostCount), protocol.DialForSyncs, now, nil)
+	}
+	if count := grantCounts[protocol.DialForRefreshes]; count != maxResolverCount {
+		t.Errorf("%d resolvers have connected, expected %d and no eviction", count, maxResolverCount)
+	}
+	if count, expected := grantCounts[protocol.DialForCalls], int(crowdedGrantRate*duration.Seconds()); count < expected*3/4 || count > expected+maxEnrolledFallbacks {
+		t.Errorf("%d hosts have connected for calls, expected about %d", count, expected)
 	}
 	grants.load.usesRelays = false
-	if requestWithCookie(grants, protocol.DialRequest{}, "", time.Hour) != protocol.DialGranted {
+	if requestWithCookie(grants, protocol.DialRequest{Purpose: protocol.DialForRefreshes}, "", time.Hour) != protocol.DialGranted {
 		t.Error("connected hosts end the grants of a fleet whose relays have stopped")
 	}
 }

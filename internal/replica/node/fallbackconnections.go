@@ -10,6 +10,10 @@ import (
 const (
 	// These bound the connections of hosts that have relays, while the fleet uses relays.
 	maxEnrolledFallbacks, maxUnenrolledFallbacks = 352, 48
+	// Resolvers stay connected, so their grants end at maxResolverCount hosts. The other connections take turns in the rest: from
+	// crowdedHostCount hosts on, calls get as many grants a second as leave each its minFallbackAge.
+	maxResolverCount, crowdedHostCount = 256, 320
+	crowdedGrantRate                   = (maxEnrolledFallbacks - maxResolverCount) / float64(minFallbackAge/time.Second)
 	// minFallbackAge is the time that a connection has for its calls before one of an equal account evicts it.
 	minFallbackAge = 3 * time.Second
 	// A sample evicts one in excessDivisor of the connections beyond the bound, so that relays that return have time to take their hosts.
@@ -31,14 +35,6 @@ type fallbackConnection struct {
 	evict      func()
 	// element is nil once the connection is removed.
 	element *list.Element
-}
-
-// countAccounts returns the number of accounts against which a grant for purpose counts. Calls that can wait keep no resolver out.
-func (c *fallbackConnections) countAccounts(purpose protocol.DialPurpose) int {
-	if purpose.IsForSyncs() {
-		return len(c.syncCounts)
-	}
-	return len(c.counts)
 }
 
 func (c *fallbackConnections) add(account string, purpose protocol.DialPurpose, now time.Duration, evict func()) *fallbackConnection {
@@ -73,6 +69,7 @@ func (c *fallbackConnections) remove(removed *fallbackConnection) {
 }
 
 // makeRoom reports whether account may add a connection. With maxCount of them, it evicts the oldest of the largest account.
+// Among equal accounts it spares the connections for syncs, unless those exceed maxResolverCount.
 func (c *fallbackConnections) makeRoom(account string, maxCount int, now time.Duration) bool {
 	if c.byAge.Len() < maxCount {
 		return true
@@ -80,7 +77,7 @@ func (c *fallbackConnections) makeRoom(account string, maxCount int, now time.Du
 	var evicted *fallbackConnection
 	for element, index := c.byAge.Front(), 0; index < maxCount; element, index = element.Next(), index+1 {
 		candidate, _ := element.Value.(*fallbackConnection)
-		if evicted == nil || c.counts[candidate.account] > c.counts[evicted.account] {
+		if evicted == nil || c.rankForEviction(candidate) > c.rankForEviction(evicted) {
 			evicted = candidate
 		}
 	}
@@ -89,6 +86,14 @@ func (c *fallbackConnections) makeRoom(account string, maxCount int, now time.Du
 	}
 	c.evictConnection(evicted)
 	return true
+}
+
+func (c *fallbackConnections) rankForEviction(connection *fallbackConnection) int {
+	rank := 2 * c.counts[connection.account]
+	if !connection.isForSyncs || len(c.syncCounts) > maxResolverCount {
+		rank++
+	}
+	return rank
 }
 
 // reduceExcess evicts some of the oldest connections, if there are more than maxCount.

@@ -1,11 +1,9 @@
 package node
 
 import (
-	"math"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/schema"
 )
 
 const (
@@ -22,17 +20,14 @@ type grantPolicy struct {
 	minBusyRate, entriesPerGrant float64
 	// burst is the size of each of the budget's first two parts, and keyBurst that of the third. Fewer hostile keys cannot empty it at once.
 	burst, keyBurst float64
-	// maxHostCount is the result of fallbackConnections.countAccounts from which a fleet with relays gets no grant.
-	maxHostCount int
 	// maxRetryDelay bounds the RetryAfter of a refusal.
 	maxRetryDelay time.Duration
 }
 
-// Resolvers stay connected, so they have the lowest maxHostCount. A host that is about to lose a certificate evicts another.
 var (
-	callGrantPolicy   = grantPolicy{minBusyRate: 1, entriesPerGrant: 2000, burst: 4, keyBurst: 32, maxHostCount: 320, maxRetryDelay: protocol.MaxDialRetryDelay}
-	syncGrantPolicy   = grantPolicy{minBusyRate: 8, entriesPerGrant: 500, burst: 64, keyBurst: 64, maxHostCount: 256, maxRetryDelay: protocol.DialGrantPeriod}
-	expiryGrantPolicy = grantPolicy{minBusyRate: 8, entriesPerGrant: 200, burst: 8, keyBurst: 128, maxHostCount: math.MaxInt, maxRetryDelay: protocol.DialGrantPeriod}
+	callGrantPolicy   = grantPolicy{minBusyRate: 1, entriesPerGrant: 2000, burst: 4, keyBurst: 32, maxRetryDelay: protocol.MaxDialRetryDelay}
+	syncGrantPolicy   = grantPolicy{minBusyRate: 8, entriesPerGrant: 500, burst: 64, keyBurst: 64, maxRetryDelay: protocol.DialGrantPeriod}
+	expiryGrantPolicy = grantPolicy{minBusyRate: 8, entriesPerGrant: 200, burst: 8, keyBurst: 128, maxRetryDelay: protocol.DialGrantPeriod}
 )
 
 // computeRate returns the grants per second. A replica without a quorum counts as busy.
@@ -56,8 +51,9 @@ const (
 type applicant struct {
 	source         string
 	isSourceProven bool
-	hostKey        schema.PublicKey
-	checkKey       func() keyStatus
+	// account is empty unless the request names an enrolled key. Only then checkKey may be called.
+	account  string
+	checkKey func() keyStatus
 }
 
 // A grantBudget is a token bucket of three parts. Anyone may take from the first. A proven source address may take one grant of
@@ -66,9 +62,9 @@ type grantBudget struct {
 	// spentCount is the number of grants that the bucket lacked at refilledAt.
 	spentCount float64
 	refilledAt time.Duration
-	// sources and hostKeys hold those that have taken their grant in the period that ends at periodEnd.
+	// sources and accounts hold those that have taken their grant in the period that ends at periodEnd.
 	sources   map[string]bool
-	hostKeys  map[schema.PublicKey]bool
+	accounts  map[string]bool
 	periodEnd time.Duration
 	// lastRetryAt is the latest time at which a refused host is expected back.
 	lastRetryAt time.Duration
@@ -81,7 +77,7 @@ func (b *grantBudget) refill(rate float64, now time.Duration) {
 	}
 	if now >= b.periodEnd {
 		b.periodEnd = now + protocol.DialGrantPeriod
-		b.sources, b.hostKeys = map[string]bool{}, map[schema.PublicKey]bool{}
+		b.sources, b.accounts = map[string]bool{}, map[string]bool{}
 	}
 }
 
@@ -91,14 +87,14 @@ func (b *grantBudget) decideGrant(policy *grantPolicy, a applicant) protocol.Dia
 		return protocol.DialGranted
 	}
 	status := keyUnknown
-	if b.spentCount < 2*policy.burst+policy.keyBurst || b.hostKeys[a.hostKey] {
+	if a.account != "" && (b.spentCount < 2*policy.burst+policy.keyBurst || b.accounts[a.account]) {
 		status = a.checkKey()
 	}
 	switch hasSourceGrant := b.spentCount < 2*policy.burst && !b.sources[a.source]; {
-	case status == keyProven && b.hostKeys[a.hostKey]: // The first response may be lost, or may have answered a replay.
+	case status == keyProven && b.accounts[a.account]: // The first response may be lost, or may have answered a replay.
 		return protocol.DialGranted
 	case status == keyProven:
-		b.hostKeys[a.hostKey] = true
+		b.accounts[a.account] = true
 	case hasSourceGrant && a.isSourceProven:
 		b.sources[a.source] = true
 	case hasSourceGrant:
