@@ -106,3 +106,5 @@ In another pair it took 139 and 73 s against 120 and 58 s without any fallback, 
 - After an outage, a resolver spent its dial budget on replicas that it could not ask yet because they had been silent. One in ten then took over 7 s. The end of a refusal as unavailable now ends those backoffs.
 - A second reader found that grants for calls ended at 320 hosts while evictions began at 352, so hosts that kept their connections held all other calls for ever.
   And accounts were keys, so one host could fill them by rotating its key. They are now host names.
+- The bounds on sockets lasted for 10 s after the last call of a relay, and answers last 5 s. When all relays of 1,600 resolvers were killed, a tester saw up to 31,794 refused lookups, where the release had none.
+  An idle replica now drops the bounds after a second, and has refused hosts return at the rate of its grants.

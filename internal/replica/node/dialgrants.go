@@ -27,8 +27,9 @@ const (
 	// A replica counts as busy for busyDuration after a sample with a backlog, or with busyEntryRate log entries a second. From that
 	// rate on, the relays may limit a burst.
 	busyDuration, busyEntryRate = time.Second, 5000
-	// The fleet uses relays for relayTimeout after a call of a granted relay, and after the replica's start.
-	relayTimeout = 10 * time.Second
+	// The fleet uses relays for relayTimeout after a call of a granted relay, and after the replica's start. An idle replica would
+	// have had the next call within idleRelayTimeout, and the resolvers of dead relays have only a few seconds.
+	relayTimeout, idleRelayTimeout = 10 * time.Second, time.Second
 	// Such relays have resumptionDuration to catch up after a start, or after an outage of minOutage.
 	resumptionDuration, minOutage = 5 * time.Second, time.Second
 )
@@ -41,6 +42,8 @@ type replicaLoad struct {
 	// entryRate is the log's growth per second.
 	entryRate float64
 }
+
+func (l *replicaLoad) isIdle() bool { return l.hasQuorum && !l.isBusy && !l.isResuming }
 
 // dialGrants decides about dial requests, and holds the connections that follow. It is safe for concurrent use.
 type dialGrants struct {
@@ -86,7 +89,7 @@ func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string,
 		})
 	}
 	if response.Decision != protocol.DialGranted {
-		response.RetryAfter = budget.scheduleRetry(policy.maxRetryDelay, now)
+		response.RetryAfter = budget.scheduleRetry(&g.load, policy.maxRetryDelay, now)
 	}
 	return response
 }
@@ -224,5 +227,8 @@ func (m *loadMeter) sampleLoad(now time.Duration, logSize int64, relayCallAt tim
 	}
 	load.isBusy = now < m.busyUntil
 	load.isResuming = load.usesRelays && now < m.resumesAt
+	if load.isIdle() && now >= relayCallAt+idleRelayTimeout {
+		load.usesRelays = false
+	}
 	return load
 }

@@ -189,6 +189,31 @@ func TestFallbackConnectionsAreBoundedAndSharedByAccount(t *testing.T) {
 	}
 }
 
+func TestIdleReplicaTakesTheResolversOfDeadRelaysWithinTheirDeadline(t *testing.T) {
+	const resolverCount, diedAt = 600, time.Minute
+	var meter loadMeter
+	grants, retryAt := newBusyGrants(0), make([]time.Duration, resolverCount)
+	for now := time.Duration(0); now < diedAt+3*time.Second; now += 10 * time.Millisecond {
+		if now%loadSampleInterval == 0 {
+			grants.load = meter.sampleLoad(now, 0, min(now, diedAt), false, true)
+			grants.load.hasRoomForResolvers = true
+		}
+		for number := range retryAt {
+			if now < max(retryAt[number], diedAt+time.Duration(number)*time.Millisecond) {
+				continue
+			}
+			response := grants.decideRequest(&protocol.DialRequest{Purpose: protocol.DialForRefreshes}, fmt.Sprint(number), true, now)
+			if retryAt[number] = now + response.RetryAfter; response.Decision == protocol.DialGranted {
+				grants.enrolled.add(fmt.Sprint(number), protocol.DialForRefreshes, now, nil)
+				retryAt[number] = time.Hour
+			}
+		}
+	}
+	if count := len(grants.enrolled.syncCounts); count != resolverCount {
+		t.Errorf("%d resolvers have a grant 3 s after their relays died, expected %d", count, resolverCount)
+	}
+}
+
 func TestLoadLowersTheRateOfGrantsAndOnlyAnOutageEndsThem(t *testing.T) {
 	var meter loadMeter
 	var now, relayCallAt time.Duration

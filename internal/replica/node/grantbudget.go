@@ -10,6 +10,7 @@ const (
 	// idleGrantRate is about a third of the handshakes per second that package transport serves beside relays.
 	idleGrantRate = 300
 	// Refused hosts are told to return retrySpacing apart, so few of them wait briefly and many cause few datagrams.
+	// An idle replica has them return at the rate of its grants.
 	retrySpacing = 20 * time.Millisecond
 )
 
@@ -32,7 +33,7 @@ var (
 
 // computeRate returns the grants per second. A replica without a quorum counts as busy.
 func (p *grantPolicy) computeRate(load *replicaLoad) float64 {
-	if !load.isBusy && load.hasQuorum && !load.isResuming {
+	if load.isIdle() {
 		return idleGrantRate
 	}
 	return min(p.minBusyRate+load.entryRate/p.entriesPerGrant, idleGrantRate)
@@ -109,7 +110,11 @@ func (b *grantBudget) decideGrant(policy *grantPolicy, a applicant) protocol.Dia
 }
 
 // scheduleRetry returns the RetryAfter of a refusal.
-func (b *grantBudget) scheduleRetry(maxDelay, now time.Duration) time.Duration {
-	b.lastRetryAt = min(max(b.lastRetryAt, now)+retrySpacing, now+maxDelay)
+func (b *grantBudget) scheduleRetry(load *replicaLoad, maxDelay, now time.Duration) time.Duration {
+	spacing := retrySpacing
+	if load.isIdle() {
+		spacing = time.Second / idleGrantRate
+	}
+	b.lastRetryAt = min(max(b.lastRetryAt, now)+spacing, now+maxDelay)
 	return max(b.lastRetryAt-now, protocol.MinDialRetryDelay)
 }
