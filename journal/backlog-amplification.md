@@ -66,7 +66,10 @@ This collapsed **even the reference**: 50 to 100 entries a second in place of 50
 | Lookups refused; hosts marked | 0 | 0 | 0 | 0 |
 
 **Two cores meet H12's 5%, and one core misses it,** although nothing collapses. In the second first issuance, the profiles give the fallback about 6% of a replica, half of it for 1,200 dial requests a second.
-Work that both builds do alike took 14% longer too, so the shared machine explains much of that gap. In the bursts, 53,000 and 73,000 dial requests had no answer within 200 ms. Hosts took that for blocked datagrams, and dialled 3,231 and 16,357 times without a grant.
+Work that both builds do alike took 14% longer too, so the shared machine explains part of that gap. In the bursts, 53,000 and 73,000 dial requests had no answer within 200 ms. Hosts took that for blocked datagrams, and dialled 3,231 and 16,357 times without a grant.
+
+At 224d8198 a replica counts as silent only after 1 s, and no host dialled without a grant. One core then took 124 s against 90 for the first issuance, and 74 against 55 for the burst, with 135 sockets, while other work loaded the machine heavily.
+With the reference first, the first issuance took 101 s against 89. So the gap is not only the machine's: it was at least 13% in all four pairs. In the last, datagrams and handshakes were a quarter of the extra time and the event loop a fifth; I did not find the rest.
 
 A cold restart of 12,000 hosts and 24,000 instances on one core collapsed at c234388e, with 10 to 30 entries a second and 1,426 live hosts marked in 130 s. At 1661fbc4 it took 156 s and marked none, with 774 sockets.
 It still lost its first minute to 132,000 dials without a grant and a million datagrams, and the hosts signed 25,500 openings. I did not find which commit made the difference, and two runs cannot exclude chance.
