@@ -88,7 +88,7 @@ The rule of the second row first made the member insist on that plan's control r
 
 A member promises the members of every plan, even if they are those of the ended epoch: otherwise a plan on top of a withheld link with new members drops a head (`promises-only-changed-members`, 13 steps).
 Only sets of IDs matter. Quorums of the same IDs share a correct key directory, whichever keys it has used.
-The planner takes the fewest reported lists that give a quorum, since a liar can report any. Its first version added one member's lists at a time, and [took a liar's](bugs/recovery/planner-takes-a-forged-member-list.md).
+The planner takes the fewest reported lists that give a quorum, since a liar can report any, and from state version 5 on prefers those that come with the admins' approvals. Its first version added one member's lists at a time, and [took a liar's](bugs/recovery/planner-takes-a-forged-member-list.md).
 
 ## Attacks on real processes
 

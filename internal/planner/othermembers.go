@@ -27,7 +27,8 @@ func (s *survey) selectPromiseHolders(plan *schema.RecoveryPlan) (refusing, acce
 }
 
 // selectOtherMembers adds the fewest promised lists with which a quorum accepts plan, to plan and to s. A list may be
-// a liar's, and name replicas that never sign. So it returns a warning for each that at most f participants need.
+// a liar's, and name replicas that never sign. So it takes one without the admins' approvals only if the approved ones give
+// no quorum, and returns a warning for each that at most f participants need.
 func (p *Planner) selectOtherMembers(s *survey, plan *schema.RecoveryPlan) (warnings []string, err *Error) {
 	if err := s.checkParticipants(); err != nil {
 		return nil, err
@@ -44,6 +45,7 @@ func (p *Planner) selectOtherMembers(s *survey, plan *schema.RecoveryPlan) (warn
 		return nil, newError(Implausible, refusing, "%s claim to have signed recoveries with other members that no plan can list, and the others are no quorum; "+
 			"start every member, and --abandon fewer", formatNames(refusing))
 	}
+	extensions = s.selectApprovedExtensions(extensions, &plan.Control.Admins)
 	for _, e := range extensions {
 		p.addMemberAddresses(slices.Concat(e.plan.OtherMembers...))
 	}
@@ -89,6 +91,28 @@ func (s *survey) listExtensions(plan *schema.RecoveryPlan) []extension {
 		}
 	}
 	return extensions
+}
+
+// selectApprovedExtensions returns those of extensions whose lists are all of plans that admins have approved, or else all.
+// A correct member has no such plan for a promise from before state version 5, or from under other admins.
+func (s *survey) selectApprovedExtensions(extensions []extension, admins *schema.Admins) []extension {
+	var approvedLists []schema.MemberList
+	for _, participant := range s.listParticipants() {
+		for _, earlier := range participant.status.PromisedPlans {
+			// A liar may have kept the plan of a completed recovery, whose members need not exist any more.
+			if earlier.Plan.Generation > s.chain.Generation() && s.chain.CheckPlanApprovals(&earlier.Plan, admins, earlier.Approvals) == nil {
+				approvedLists = append(approvedLists, earlier.Plan.Control.Members)
+			}
+		}
+	}
+	isUnapproved := func(members schema.MemberList) bool {
+		return !slices.ContainsFunc(approvedLists, func(approved schema.MemberList) bool { return slices.Equal(approved, members) })
+	}
+	selected := slices.DeleteFunc(slices.Clone(extensions), func(e extension) bool { return slices.ContainsFunc(e.plan.OtherMembers, isUnapproved) })
+	if len(selected) == 0 {
+		return extensions
+	}
+	return selected
 }
 
 // extendPlan adds lists to copies of plan and s.

@@ -68,7 +68,47 @@ func TestForgedListDoesNotDisplaceTheListsThatAQuorumNeeds(t *testing.T) {
 	f.requireOtherMembers(Options{}, first, second)
 }
 
-// The reports do not show which list is forged, so the admins must learn whom to abandon.
+// approvePlan returns a plan of the next generation with members, and the approval of the admin.
+func (f *fixture) approvePlan(members schema.MemberList) schema.SignedRecovery {
+	plan := f.log.PlanRecovery(0)
+	plan.Control.Members = members
+	return schema.SignedRecovery{Plan: *plan, Approvals: f.log.SignRecovery(plan).Recovery.Approvals}
+}
+
+func (f *fixture) setPromisedPlan(plan *schema.SignedRecovery, numbers ...int) {
+	f.setPromise([]schema.MemberList{plan.Plan.Control.Members}, numbers...)
+	f.editReplicas(func(r *fakeReplica) { r.status.PromisedPlans = []schema.SignedRecovery{*plan} }, numbers...)
+}
+
+func TestPlanTakesAnApprovedListInsteadOfAForgedOne(t *testing.T) {
+	for name, forgePlan := range map[string]func(f *fixture, forged, promised *schema.SignedRecovery){
+		"no approvals":              func(_ *fixture, forged, _ *schema.SignedRecovery) { forged.Approvals = nil },
+		"approvals of another plan": func(_ *fixture, forged, promised *schema.SignedRecovery) { forged.Approvals = promised.Approvals },
+		"admins of its own": func(f *fixture, forged, _ *schema.SignedRecovery) {
+			key := verifytest.DeriveKey("intruder")
+			forged.Plan.Control.Admins = schema.Admins{Keys: []schema.PublicKey{schema.PublicKeyOf(key)}, Threshold: 1}
+			signature := schema.Sign(key, forged.Plan.ApprovalMessage(f.log.Chain.GenesisHash()))
+			forged.Approvals = []schema.Approval{{Key: schema.PublicKeyOf(key), Signature: signature}}
+		},
+		"completed generation": func(f *fixture, forged, _ *schema.SignedRecovery) {
+			forged.Plan.Generation = f.log.Chain.Generation()
+			forged.Approvals = f.log.SignRecovery(&forged.Plan).Recovery.Approvals
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			promised, forged := f.approvePlan(f.replaceLastMember(8)), f.approvePlan(f.replaceLastMember(9))
+			forgePlan(f, &forged, &promised)
+			f.setPromisedPlan(&forged, 1, 2)
+			f.setPromisedPlan(&promised, 3)
+			f.requireOtherMembers(Options{}, promised.Plan.Control.Members)
+			f.stopReplicas(8)
+			f.requireRefusal(Options{}, Unreachable, "start r8")
+		})
+	}
+}
+
+// Without approved plans, the reports do not show which list is forged, so the admins must learn whom to abandon.
 func TestPlanNamesTheReportersOfAnUnconfirmedList(t *testing.T) {
 	f := newFixture(t)
 	promised, forged := f.replaceLastMember(8), f.replaceLastMember(9)

@@ -55,6 +55,8 @@ type RecoveryStatus struct {
 	PromisedMembers []schema.MemberList
 	// ControlSignature is that of its ControlReport. It is zero before state version 5.
 	ControlSignature schema.Signature
+	// PromisedPlans holds the approved plan of each of PromisedMembers, without signatures. It is empty before state version 5.
+	PromisedPlans []schema.SignedRecovery
 }
 
 // Wire implements wire.Message.
@@ -76,7 +78,16 @@ func (m *RecoveryStatus) Wire(c *wire.Codec) {
 	m.Control.Wire(c)
 	wire.Int64(c, &m.ControlSize)
 	wire.List(c, &m.PromisedMembers, schema.MaxRecoveryMemberLists)
-	wire.Extension(c, &m.ControlSignature, func(c *wire.Codec, signature *schema.Signature) { signature.Wire(c) })
+	hasProofs := m.hasProofs()
+	wire.Extension(c, &hasProofs, func(c *wire.Codec, hasProofs *bool) {
+		m.ControlSignature.Wire(c)
+		wire.List(c, &m.PromisedPlans, schema.MaxRecoveryMemberLists)
+		*hasProofs = m.hasProofs()
+	})
+}
+
+func (m *RecoveryStatus) hasProofs() bool {
+	return m.ControlSignature != schema.Signature{} || len(m.PromisedPlans) > 0
 }
 
 // GetControlReport returns the unverified report of member, whose status m is.

@@ -37,6 +37,9 @@ type Promise struct {
 	MaxSize int64
 	// Members holds the members of the control record of each of those plans, without repeated sets of IDs.
 	Members []schema.MemberList
+	// Plans proves to a planner that the admins have approved Members. Each has its approvals, and no signatures.
+	// It omits the plans with a control record from before state version 5, since earlier programs cannot read the field.
+	Plans []schema.SignedRecovery
 }
 
 // UnknownSize identifies the signing key and the generation in which the member may have cosigned a head of any size.
@@ -58,6 +61,7 @@ func (r *Record) Wire(c *wire.Codec) {
 	wire.List(c, &r.Promise.Members, schema.MaxRecoveryMemberLists)
 	r.UnknownSize.Key.Wire(c)
 	wire.Uint64(c, &r.UnknownSize.Generation)
+	wire.MarkedList(c, &r.Promise.Plans, "\xff", func() { wire.List(c, &r.Promise.Plans, schema.MaxRecoveryMemberLists) })
 }
 
 // LoadRecord reads the Record of the Store. That stays zero if the file is absent, or with an error.

@@ -26,7 +26,7 @@ func (p *Participant) Sign(call *protocol.SignRecovery) (*protocol.RecoverySigna
 		if refusal := p.checkNewPlan(call, self.ID); refusal != nil {
 			return nil, refusal
 		}
-		if err := p.storePromise(plan); p.StopOnError(err) {
+		if err := p.storePromise(plan, call.Approvals); p.StopOnError(err) {
 			return nil, schema.Refuse(schema.Unavailable, "%s cannot store its promise: %v", p.Name, err)
 		}
 		p.Logger.Warn("signed an admin recovery; not voting until its link arrives", "generation", plan.Generation, "kept_size", plan.Kept.Size, "lost_size", plan.LostSize)
@@ -177,7 +177,7 @@ func (p *Participant) listPromisedMembers() []schema.MemberList {
 	return p.Keys.Record.Promise.Members
 }
 
-func (p *Participant) storePromise(plan *schema.RecoveryPlan) error {
+func (p *Participant) storePromise(plan *schema.RecoveryPlan, approvals []schema.Approval) error {
 	record := p.Keys.Record
 	promise := keystore.Promise{Generation: plan.Generation, ParentGeneration: plan.ParentGeneration, PlanDigest: plan.Digest(), MaxSize: plan.GetMaxSize()}
 	if p.IsPromised() {
@@ -186,7 +186,13 @@ func (p *Participant) storePromise(plan *schema.RecoveryPlan) error {
 	promise.Members = slices.DeleteFunc(slices.Clone(p.listPromisedMembers()), func(members schema.MemberList) bool {
 		return slices.EqualFunc(members, plan.Control.Members, func(a, b schema.Member) bool { return a.ID == b.ID })
 	})
+	promise.Plans = slices.DeleteFunc(slices.Clone(record.Promise.Plans), func(earlier schema.SignedRecovery) bool {
+		return !slices.ContainsFunc(promise.Members, func(members schema.MemberList) bool { return slices.Equal(members, earlier.Plan.Control.Members) })
+	})
 	promise.Members = append(promise.Members, plan.Control.Members)
+	if plan.Control.HasReports() {
+		promise.Plans = append(promise.Plans, schema.SignedRecovery{Plan: *plan, Approvals: approvals})
+	}
 	record.Promise = promise
 	return p.Keys.SetRecord(record)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/schema"
@@ -192,5 +193,28 @@ func TestPromisedMembersOutlastALowerLink(t *testing.T) {
 	}
 	if actual := f.getStatus().PromisedMembers; len(actual) != 2 {
 		t.Errorf("the status has %d lists of promised members, expected 2", len(actual))
+	}
+}
+
+func TestStatusHasTheApprovedPlanOfEachPromisedList(t *testing.T) {
+	f := newFixture(t)
+	if actual := f.getStatus().PromisedPlans; len(actual) != 0 {
+		t.Fatalf("the status has %d promised plans before a signature, expected 0", len(actual))
+	}
+	var call *protocol.SignRecovery
+	for range 2 { // the second plan has the members of the first, and replaces it
+		call = f.approve(f.planRecovery())
+		f.requireSignature(call)
+		f.restart()
+		var status protocol.RecoveryStatus
+		f.RequireNoError(wire.Unmarshal(wire.Marshal(f.getStatus()), &status))
+		if len(status.PromisedPlans) != 1 || status.PromisedPlans[0].Plan.Digest() != call.Plan.Digest() {
+			t.Fatalf("the status has %d promised plans, expected only that of generation %d", len(status.PromisedPlans), call.Plan.Generation)
+		}
+		f.RequireNoError(f.chain.CheckPlanApprovals(&call.Plan, &status.Control.Admins, status.PromisedPlans[0].Approvals))
+	}
+	f.chain = f.buildChain(call)
+	if actual := f.getStatus().PromisedPlans; len(actual) != 0 {
+		t.Errorf("the status has %d promised plans after the link, expected 0", len(actual))
 	}
 }

@@ -24,6 +24,9 @@ func (p *Participant) Prepare(call *protocol.PrepareRecovery) *protocol.Recovery
 	if member := chain.Latest().ByKey(schema.PublicKeyOf(p.Keys.Signing)); member != nil && control.Record.HasReports() {
 		status.ControlSignature = schema.Sign(p.Keys.Signing, status.GetControlReport(member.ID).Message(chain.GetSigningDomain(), control.Record))
 	}
+	if p.IsPromised() {
+		status.PromisedPlans = p.Keys.Record.Promise.Plans
+	}
 	if target := p.Committer.GetTarget(); target != nil && target.Size > status.LogSize {
 		status.AwaitedHead = target
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -202,5 +203,29 @@ func TestFirstHeadErasesTheKeyThatARecoveryReplaces(t *testing.T) {
 	require(t, err)
 	if keys.Previous != nil || schema.PublicKeyOf(keys.Signing) == f.members[6].SigningKey {
 		t.Error("r7 holds its first signing key after a head of the recovery")
+	}
+}
+
+// Programs without state version 5 must still read the key directory and the status of a promised member.
+func TestPromiseKeepsItsApprovedPlansFromVersion5On(t *testing.T) {
+	for version, expectedCount := range map[uint16]int{4: 0, 5: 2} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			f := newBoundaryFixtureOfVersion(t, true, version)
+			signer := f.members[1]
+			collectSignatures(t, f.unchanged, signer)
+			collectSignatures(t, f.buildChangedRequest(f.unchanged, 2, f.changed.ControlSize), signer)
+			signer.Crash()
+			signer.Start()
+			status := getRecoveryStatus(t, signer)
+			if len(status.PromisedMembers) != 2 || len(status.PromisedPlans) != expectedCount {
+				t.Fatalf("the status has %d lists and %d plans, expected 2 and %d", len(status.PromisedMembers), len(status.PromisedPlans), expectedCount)
+			}
+			for index, promised := range status.PromisedPlans {
+				require(t, signer.Node.Chain().CheckPlanApprovals(&promised.Plan, &status.Control.Admins, promised.Approvals))
+				if !slices.Equal(promised.Plan.Control.Members, status.PromisedMembers[index]) {
+					t.Errorf("plan %d has the members %v, expected %v", index, promised.Plan.Control.Members, status.PromisedMembers[index])
+				}
+			}
+		})
 	}
 }
