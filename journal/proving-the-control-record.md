@@ -24,6 +24,10 @@ The correct members have the same inputs in both. A head would tell them apart, 
 drop it undoes a confirmed change in the first. So a recovery either waits for a further member, or somebody with other knowledge decides. The admins' signed request
 is no proof either: it shows that they wanted the change, not that the log took it, and members and ceremonies change the record without one.
 
+That argument holds while a member cosigns without a proof of its record. If it first had to store the reports of more than f members, the reporter of the first
+execution could show them, and a record without them could be dropped. That would add a round trip to every batch that changes the record, which includes each
+revocation. It was not built.
+
 The plan therefore names that member, `request show` prints `TRUST`, members require its report, and auditors warn. A forged record then needs
 a lying member and the admins' signatures on that line.
 
