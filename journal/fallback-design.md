@@ -79,8 +79,18 @@ with that connection, and a repeated request of a key in its period. The bound o
 
 The medians are 6.9% and 4.6% longer, inside the reference's range. Much of that is the first 42,000 datagrams, which a longer backlog does not repeat.
 
+The same at 9c3f82b9, whose refusals last longer:
+
+| Each run | This design | No fallback |
+|---|---|---|
+| First issuance, s | 23.4, 22.5, 23.8 | 28.1, 21.8, 22.4 |
+| The burst, s | 12.8, 13.4, 12.5 | 13.3, 11.3, 12.4 |
+| Its dials of replicas; its datagrams | 405 to 433; 9,400 to 9,900 | 0; 1,900 to 2,400 |
+
+The medians are 4.5% and 3.2% longer. The machine lost processor time during the reference's first run, and without that run it is 6% and 8%. So the 5% are not shown, and no backlog of minutes was compared on an idle machine.
+
 With all replicas on one core, 12,000 hosts and 72,000 instances, every earlier build collapsed. 8b037a27 took 141 and 93 s, with 2,400 and 2,300 dials, 182 sockets and no refused lookup.
-In another pair it took 139 and 73 s against 120 and 58 s without any fallback, which misses the 5%. The later changes under "Wrong guesses" answer that run.
+In another pair it took 139 and 73 s against 120 and 58 s without any fallback, which misses the 5%. At 9c3f82b9, with compilations on that core, a first issuance of 24,000 still left two services without endpoints of live hosts.
 
 ## What remains
 
@@ -91,7 +101,8 @@ In another pair it took 139 and 73 s against 120 and 58 s without any fallback, 
 - Hosts of state version 4 send no ticket. They get the new rates, and keep their own bypass and forced admission.
 - A few explicit operations poll all members without a grant: the grant of a connector, a head after a rejected call, and the error of a CRL fetch.
 - Anyone's refused datagrams lengthen the RetryAfter of all refusals. A flood can so add 30 s to an outage for the hosts whose relays lie.
-- Without UDP and behind relays that drop heartbeats, each host that returns from a pause needs f+1 grants in its last round. A replica has 144 at once.
+- Without UDP and behind relays that drop heartbeats, each host that returns from a pause needs f+1 grants in its last round. A replica has 144 at once, and a refused ticket
+  keeps a heartbeat from that replica for 4 to 60 s.
 - A flood that loses the host's datagrams and handshakes is a denial of the network, which no grant prevents.
 
 ## Wrong guesses
