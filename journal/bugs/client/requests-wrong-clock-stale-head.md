@@ -29,5 +29,8 @@ The error is true, and the next call succeeds. `client.TestKnownBugStaleReplicaF
   whole 250 ms for hosts with correct clocks, beyond the bound, and declined dials would leave the bug. It was undone.
 - On paper, sending a `GetChain` ahead of the request on each connection, and signing again if one of those heads is past the expiry. It adds no
   round trip, but another connection may have carried the request earlier, so a client that was paused between the two would commit twice.
+- On paper, a replica or relay adds its own wall time to its head. That costs no round trip and exposes a correct replica that is cut off, but not a liar.
+  The reply is also the public `ChainPage`, so it would need a second form.
+- On paper, a proof of the host's last request shows that nothing has committed since the stale head. It fails whenever another process of that host has committed meanwhile.
 
 **Test.** `client.TestStaleReplicaDoesNotFailAClientWhoseClockIsBehind`.
