@@ -38,6 +38,8 @@ type Config struct {
 	IsInQuorum    func() bool
 	// HasClientBacklog reports whether heartbeats may be waiting for this replica to accept or read their connections.
 	HasClientBacklog func() bool
+	// HasRefusedHeartbeats reports whether hosts without datagrams may be silent because this replica has refused their connections.
+	HasRefusedHeartbeats func() bool
 	// Send delivers payload to the Receive method of a peer's Detector. It may drop it. SendUrgent does not
 	// queue it behind bulk traffic.
 	Send, SendUrgent func(to schema.MemberID, payload []byte)
@@ -123,7 +125,7 @@ type Stats struct {
 // GetStats returns the current Stats.
 func (d *Detector) GetStats() Stats {
 	now := d.config.Scheduler.Now()
-	return Stats{len(d.tracker.hosts), d.suspicions[d.self].Indexes.Len(), d.tracker.rowCount, d.tracker.hasUncertainDeadline(now) || d.isAbstaining(now)}
+	return Stats{len(d.tracker.hosts), d.suspicions[d.self].Indexes.Len(), d.tracker.rowCount, d.tracker.hasUncertainDeadline(now) || d.getExtraTimeout(now) > 0}
 }
 
 // HearsHosts reports whether the heartbeats of incarnations show that the cluster is not cut off from the hosts.

@@ -41,8 +41,8 @@ func newFixture() *fixture {
 	f := &fixture{process: testProcess, clock: new(sched.Virtual), hostKey: verifytest.DeriveKey("host"), signer: heartbeat.NewSigner(schema.Hash{}, random)}
 	f.Detector = &Detector{tracker: newTracker(), polling: newPolling(), config: Config{
 		Scheduler: f.clock, Random: random, GetView: func() *state.View { return new(state.View) },
-		HasClientBacklog: func() bool { return false },
-		GetSigningKey:    func() ed25519.PrivateKey { return f.signingKey }, Send: func(schema.MemberID, []byte) {},
+		HasClientBacklog: func() bool { return false }, HasRefusedHeartbeats: func() bool { return false },
+		GetSigningKey: func() ed25519.PrivateKey { return f.signingKey }, Send: func(schema.MemberID, []byte) {},
 	}}
 	f.connectedAt = map[schema.MemberID]time.Duration{}
 	f.rotate("first")

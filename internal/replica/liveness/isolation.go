@@ -75,6 +75,9 @@ func (d *Detector) getExtraTimeout(now time.Duration) time.Duration {
 	if d.isAbstaining(now) {
 		return maxAbstention
 	}
+	if d.config.HasRefusedHeartbeats() {
+		return maxPartialIsolation
+	}
 	return 0
 }
 

@@ -22,6 +22,8 @@ const (
 	cookieLifetime = time.Hour
 	// maxCachedHostKeys bounds the keys that verify the tags of requests.
 	maxCachedHostKeys = 1 << 18
+	// heartbeatRefusalLifetime covers a host's longest backoff after a refused ticket, and the rounds that follow.
+	heartbeatRefusalLifetime = 2 * time.Minute
 
 	loadSampleInterval = 250 * time.Millisecond
 	// A replica counts as busy for busyDuration after a sample with a backlog, or with busyEntryRate log entries a second. From that
@@ -54,6 +56,8 @@ type dialGrants struct {
 	calls, syncs, expiry grantBudget
 	// enrolled and unenrolled hold the open connections.
 	enrolled, unenrolled fallbackConnections
+	// heartbeatRefusalEnd is heartbeatRefusalLifetime after the last refused connection that may have had a host's only heartbeat.
+	heartbeatRefusalEnd time.Duration
 
 	// findAccount returns the name of the host whose current key it gets, or "". It is nil before the start.
 	findAccount func(schema.PublicKey) string
@@ -83,10 +87,15 @@ func (g *dialGrants) decideRequest(request *protocol.DialRequest, source string,
 			rate = min(rate, crowdedGrantRate)
 		}
 		budget.refill(rate, now)
+		account := g.findAccount(request.HostKey)
 		response.Decision = budget.decideGrant(policy, applicant{
 			source: source, isSourceProven: isTicket || request.Cookie == response.Cookie,
-			account: g.findAccount(request.HostKey), checkKey: func() keyStatus { return g.checkKey(request) },
+			account: account, checkKey: func() keyStatus { return g.checkKey(request) },
 		})
+		// A host whose datagram arrives has that path for heartbeats. A proven key is declined only once many others have had grants.
+		if isTicket && response.Decision == protocol.DialDeclined && account != "" && request.Purpose == protocol.DialForExpiry && g.checkKey(request) == keyProven {
+			g.heartbeatRefusalEnd = now + heartbeatRefusalLifetime
+		}
 	}
 	if response.Decision != protocol.DialGranted {
 		response.RetryAfter = budget.scheduleRetry(&g.load, policy.maxRetryDelay, now)
@@ -171,6 +180,10 @@ func (n *Node) AddFallback(ticket *protocol.DialRequest, key schema.PublicKey, s
 	}
 	now := n.scheduler.Now()
 	if g.load.usesRelays && !connections.makeRoom(account, maxCount, now) {
+		// An account without a connection is refused only if maxCount others have one each.
+		if connections == &g.enrolled && ticket.Purpose == protocol.DialForExpiry && connections.counts[account] == 0 {
+			g.heartbeatRefusalEnd = now + heartbeatRefusalLifetime
+		}
 		return nil
 	}
 	added := connections.add(account, ticket.Purpose, now, evict)
@@ -179,6 +192,13 @@ func (n *Node) AddFallback(ticket *protocol.DialRequest, key schema.PublicKey, s
 		defer g.mutex.Unlock()
 		connections.remove(added)
 	}
+}
+
+// hasRefusedHeartbeats implements liveness.Config.HasRefusedHeartbeats.
+func (g *dialGrants) hasRefusedHeartbeats(now time.Duration) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now < g.heartbeatRefusalEnd
 }
 
 func (n *Node) startDialGrants() {

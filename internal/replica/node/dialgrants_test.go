@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
@@ -248,6 +249,40 @@ func TestLoadLowersTheRateOfGrantsAndOnlyAnOutageEndsThem(t *testing.T) {
 		}
 		if rate != phase.expectedRate || load.usesRelays != phase.hasRelays {
 			t.Errorf("the load after %+v is %+v, with the rate %v", phase, load, rate)
+		}
+	}
+}
+
+// Otherwise anyone could delay the marks of dead hosts.
+func TestOnlyADeclinedTicketOfAProvenKeyCountsAsARefusedHeartbeat(t *testing.T) {
+	const purpose = protocol.DialForExpiry
+	grants := newBusyGrants(0)
+	proven := buildKeyedRequest(verifytest.DeriveKey("host"), testSigningKey, purpose)
+	forged := protocol.DialRequest{Purpose: purpose, HostKey: proven.HostKey}
+	for number := range 200 {
+		other := buildKeyedRequest(verifytest.DeriveKey(fmt.Sprint(number)), testSigningKey, purpose)
+		grants.decideRequest(&other, "others", false, 0)
+	}
+	grants.decideRequest(&protocol.DialRequest{Purpose: purpose}, "attacker", true, 0)
+	grants.decideRequest(&forged, "attacker", true, 0)
+	if grants.decideRequest(&proven, "host", false, 0); grants.hasRefusedHeartbeats(0) {
+		t.Fatal("a datagram or an unproven ticket counts as a refused heartbeat")
+	}
+	if grants.decideRequest(&proven, "host", true, 0); !grants.hasRefusedHeartbeats(0) || grants.hasRefusedHeartbeats(heartbeatRefusalLifetime) {
+		t.Errorf("the refusal of a proven ticket counts until %v, expected %v", grants.heartbeatRefusalEnd, heartbeatRefusalLifetime)
+	}
+}
+
+func TestOneHostCannotFillAReplicaToCauseARefusedHeartbeat(t *testing.T) {
+	for hostCount, isExpected := range map[int]bool{1: false, maxEnrolledFallbacks + 1: true} {
+		n := &Node{scheduler: new(sched.Virtual)}
+		n.dialGrants.findAccount, n.dialGrants.load = schema.PublicKey.String, replicaLoad{usesRelays: true}
+		for number := range maxEnrolledFallbacks + 1 {
+			key := schema.PublicKeyOf(verifytest.DeriveKey(fmt.Sprint(number % hostCount)))
+			n.AddFallback(&protocol.DialRequest{Purpose: protocol.DialForExpiry}, key, "", func() {})
+		}
+		if actual := n.dialGrants.hasRefusedHeartbeats(0); actual != isExpected {
+			t.Errorf("with the connections of %d hosts, hasRefusedHeartbeats returns %t", hostCount, actual)
 		}
 	}
 }

@@ -22,9 +22,10 @@ func (n *Node) startLiveness() {
 	config := liveness.Config{
 		Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Genesis: n.chain.GenesisHash(),
 		GetView: n.committer.GetView, Submit: n.frontend.SubmitOwn,
-		GetSigningKey:    func() ed25519.PrivateKey { return n.keys.Signing },
-		HasClientBacklog: func() bool { return n.config.Network.HasClientBacklog() },
-		IsInQuorum:       func() bool { return n.mayVote() && n.hasQuorum() },
+		GetSigningKey:        func() ed25519.PrivateKey { return n.keys.Signing },
+		HasClientBacklog:     func() bool { return n.config.Network.HasClientBacklog() },
+		HasRefusedHeartbeats: func() bool { return n.dialGrants.hasRefusedHeartbeats(n.scheduler.Now()) },
+		IsInQuorum:           func() bool { return n.mayVote() && n.hasQuorum() },
 		Send: func(to schema.MemberID, payload []byte) {
 			n.peers.SendOn(transport.LaneBulk, to, &peermsg.Liveness{Payload: payload})
 		},
