@@ -119,3 +119,23 @@ In another pair it took 139 and 73 s against 120 and 58 s without any fallback, 
   And accounts were keys, so one host could fill them by rotating its key. They are now host names.
 - The bounds on sockets lasted for 10 s after the last call of a relay, and answers last 5 s. When all relays of 1,600 resolvers were killed, a tester saw up to 31,794 refused lookups, where the release had none.
   An idle replica now drops the bounds after a second, and has refused hosts return at the rate of its grants.
+
+## Second reader
+
+The argument of safety held. That of liveness had three gaps, all fixed: the two last wrong guesses above, and [refused heartbeats](bugs/endpoints/refused-heartbeats-mark-live-hosts.md), which it does not cover.
+
+| Tried on real processes, once each | Result |
+|---|---|
+| Agents of 717bba9d and new ones, with and without UDP, against old, mixed and new replicas. The relays were silent, dropped outcomes and heartbeats, or were killed. | No refused lookup, mark or expired certificate of 40 s. A command took up to 7.7 s of its 8. |
+| All relays of 2,100 resolvers killed, and two replicas paused, on three saturated cores | 84 of a million lookups refused, and 384 at 717bba9d |
+| 200,000 random dial requests and 2,700 tickets in 50 s, with paused relays | No crash, refused lookup or failed command |
+| 336 idle connections under the retired keys of 21 revoked hosts | They refused an agent's lookups and requests, and no longer do. Admin commands passed in both cases. |
+
+These limits remain:
+
+- **Lying relays refuse lookups although the replicas have the capacity.** While one granted relay calls a replica every second, that takes 256 resolvers. So with two faulty replicas, 1,280 hosts are served.
+  256 hostile hosts can hold those places at every replica, also after their revocation. See `node.TestKnownBugLyingRelaysLimitAnIdleReplicaTo256Resolvers`.
+- **500 sockets are no bound.** An idle replica drops the bound if relays call it less often, and connections count only after their handshake. Relays that dropped the heartbeats of 4,500 hosts without UDP left 751 and 1,056 sockets at one replica.
+- By reading: step 4 covers only a certificate that is still valid. Five busy replicas with a slow log serve 40 hosts a second there, or 6,000 in the 150 s. A certificate that has expired waits with the other calls.
+- By reading: a ticket that claims a grant can evict. So 48 addresses, or 352 hostile hosts, that reconnect every 3 s keep the others of their class from a socket.
+- By reading: a tag never changes, so whoever has recorded the requests of k hosts counts as k hostile keys.

@@ -286,3 +286,16 @@ func TestOneHostCannotFillAReplicaToCauseARefusedHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+// Lying relays keep calling an idle replica, and serve none of their hosts.
+func TestKnownBugLyingRelaysLimitAnIdleReplicaTo256Resolvers(t *testing.T) {
+	grants := newBusyGrants(0)
+	grants.load.isBusy = false
+	for number := range maxResolverCount {
+		grants.enrolled.add(fmt.Sprint(number), protocol.DialForRefreshes, 0, nil)
+	}
+	request := buildKeyedRequest(verifytest.DeriveKey("host"), testSigningKey, protocol.DialForRefreshes)
+	if requestWithCookie(grants, request, "host", time.Hour) == protocol.DialGranted {
+		t.Error("a further resolver has a grant, so the bug is fixed: invert this test, and remove the known issue")
+	}
+}

@@ -61,3 +61,24 @@ func TestRefusedHeartbeatsMarkNoLiveHost(t *testing.T) {
 	}
 	waitForMembers(t, cluster, withdrawalTimeout, append(agents, live)...)
 }
+
+// Twenty hosts keep a connection under each of 16 keys.
+func TestConnectionsOfRetiredKeysDenyNoResolverItsGrant(t *testing.T) {
+	cluster, _ := bootAgentsBehindRelays(t)
+	keepBusy(t, cluster)
+	replica, ticket := cluster.Replicas[0], &protocol.DialRequest{Purpose: protocol.DialForSyncs, IsGranted: true}
+	admin, keys := cluster.NewClient(), enrolHostKeys(t, cluster, 20)
+	for range 16 {
+		rotatedCount := 0
+		for index, key := range keys {
+			replica.Node.AddFallback(ticket, schema.PublicKeyOf(key), "others", func() {})
+			keys[index] = cluster.GenerateKey()
+			admin.submitValid(&schema.RotateHostKey{NewKey: schema.PublicKeyOf(keys[index])}, []ed25519.PrivateKey{key, keys[index]}, func() { rotatedCount++ })
+		}
+		require(t, cluster.RunUntil(time.Minute, "the keys have rotated", func() bool { return rotatedCount == len(keys) }))
+		require(t, cluster.RunFor(time.Second))
+	}
+	if !replica.Node.AdmitFallback(&protocol.DialRequest{Purpose: protocol.DialForSyncs}, "resolver") {
+		t.Error("the replica declines a sync, expected a grant")
+	}
+}
