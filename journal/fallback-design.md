@@ -128,6 +128,7 @@ The argument of safety held. That of liveness had three gaps, all fixed: the two
 |---|---|
 | Agents of 717bba9d and new ones, with and without UDP, against old, mixed and new replicas. The relays were silent, dropped outcomes and heartbeats, or were killed. | No refused lookup, mark or expired certificate of 40 s. A command took up to 7.7 s of its 8. |
 | All relays of 2,100 resolvers killed, and two replicas paused, on three saturated cores | 84 of a million lookups refused, and 384 at 717bba9d |
+| 24 agents without UDP paused for 14.9 s, behind relays that then drop heartbeats, with two replicas paused and no network delay | No mark, on old or new replicas. Three agents of 717bba9d were marked. |
 | 200,000 random dial requests and 2,700 tickets in 50 s, with paused relays | No crash, refused lookup or failed command |
 | 336 idle connections under the retired keys of 21 revoked hosts | They refused an agent's lookups and requests, and no longer do. Admin commands passed in both cases. |
 
