@@ -25,6 +25,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Overload: serve the callers that still wait](overload.md)
 - [Distant regions: a load is a rate, not a count](distant-regions.md)
 - [The tail at peak churn, with two faulty replicas](latency-at-peak-churn.md)
+- [Shortening the replacement of two faulty leaders](view-change-latency.md)
 - [Sharing connections before a key is proved](connection-isolation.md)
 - [Replicas before clients](client-priority.md)
 - [Evidence files](evidence-format.md)
@@ -61,13 +62,19 @@ choice. Entries record what was true when they were written. Current figures are
 - [How a host follows a recovery](hosts-after-a-recovery.md)
 - [Padding the log after a loss](padding-after-a-loss.md)
 - [What a loss does to each operation of the admins](control-record-coverage.md)
+- [Revocations after a signed loss](revocations-after-a-loss.md)
+- [Proving the control record of a recovery](proving-the-control-record.md)
 
 ## Certificates
 
 - [The CA key is shared with FROST](threshold-signature-scheme.md)
 - [Processor time per threshold signature](frost-cpu.md)
 - [A second point type, for batches](curve-arithmetic.md)
+- [Group commitments in four lanes](vector-products.md)
+- [Eight field products at once, without a wide multiplier](wide-field.md)
 - [Choosing signers, and when to hedge](signer-selection.md)
+- [One sign of a stalled signer repeats all its sessions](stalled-signers.md)
+- [What a burst's signatures cost and wait for](signing-in-a-burst.md)
 - [Signatures are requested when a batch is proposed](early-signing.md)
 - [FROST3, and nonces ahead of a storm](frost3.md)
 - [Backlogs are signed by commit-reveal](commit-reveal.md)
@@ -101,6 +108,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Executing a storm of first issuances](state-storm-cost.md)
 - [Tries in an arena](trie-arena.md)
 - [The cost of all that follows the ordered batch](execution-cost.md)
+- [What a certificate of a sparse host costs](sparse-host-cost.md)
 - [The state that churn leaves](churn-state.md)
 - [When a client sends a request to a second replica](client-hedging.md)
 - [One calling policy, with one budget](calling-policy.md)
@@ -142,6 +150,8 @@ choice. Entries record what was true when they were written. Current figures are
 - [Relays in the log: grant, discovery and priority](relay-discovery.md)
 - [Hosts call relays, and replicas only when those fail](relay-routing.md)
 - [Replicas ration the fallback with dial grants](dial-grants.md)
+- [Why a backlog fed itself](backlog-amplification.md)
+- [One fallback: replicas grant each connection, and a host keeps one record](fallback-design.md)
 - [DNS: one response builder, and a cache of its output](dns-fast-path.md)
 - [DNS: segmentation offload was built, measured and removed](dns-segmentation-offload.md)
 - [Each registration belongs to one incarnation of one process](incarnations.md)
@@ -215,6 +225,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Checking the promises under state version 4, with real agents](promise-check-version-4.md)
 - [The checks before the release of state version 4](release-checks-version-4.md)
 - [Contradictions between the documents of 17dd522](document-contradictions.md)
+- [Promises that left the manual](restored-promises.md)
 - [The simulator's tests of the admin recovery](recovery-tests.md)
 - [RSA roots in the history checker](rsa-history-checker.md)
 - [One check of the state's invariants](state-invariants.md)
@@ -226,6 +237,9 @@ choice. Entries record what was true when they were written. Current figures are
 - [What bounds a burst](burst-cost.md)
 - [Requests travel in bundles, and proposals refer to them](request-bundles.md)
 - [A backlogged host is served in runs](host-runs.md)
+- [A host's signed group travels together](signed-groups.md)
+- [What a cold restart costs beyond its certificates](cold-restart-work.md)
+- [The speed changes at full size](speed-at-full-size.md)
 - [A run of requests is one frame](request-runs.md)
 - [A host's backlog shares signatures](shared-signatures.md)
 - [A burst in about six seconds](burst-roofline.md)

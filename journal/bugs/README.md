@@ -39,12 +39,14 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A liar replayed a receipt or a CRL of a dropped branch](recovery/liar-replays-dropped-receipt.md)
 - [Two liars chose the kept tree, or hid a gap in it](recovery/liars-choose-the-kept-tree.md)
 - [`cert issue` succeeded with a certificate that a recovery had revoked](recovery/loss-issue-returns-revoked.md)
+- [A loss left the company's CA above a retired RSA root](recovery/loss-keeps-parent-of-retired-rsa-root.md)
 - [After a loss of unknown size, agents kept the replaced root and the auditor reported a fork](recovery/loss-of-unknown-size-reuses-indexes.md)
 - [One member could revoke kept certificates with a loss that was never applied](recovery/loss-one-member-revokes-kept.md)
 - [A stalled recovery blocked its replacement](recovery/loss-pending-recovery-blocks-next.md)
 - [A RecordLoss that was queued when a survivor failed revoked kept certificates](recovery/loss-queued-vote-outlives-recovery.md)
 - [A lost certificate became valid again if the lost entries had raised the lifetime](recovery/loss-raised-lifetime-outlasts-revocation.md)
 - [A replaced recovery revoked certificates that were never lost](recovery/loss-replaced-recovery-revokes-kept.md)
+- [A signed loss undid the revocations that it lost](recovery/loss-undoes-revocations.md)
 - [A recovery said that it kept every entry, while liars withheld most](recovery/lossless-plan-keeps-withheld-gap.md)
 - [A long loss leaves certificates valid](recovery/lost-certificates-stay-valid.md)
 - [An addition that committed as a recovery completed reused a member ID](recovery/marks-early-addition-reuses-member-id.md)
@@ -73,6 +75,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A leader stopped the log's time after a recovery](recovery/recovery-stopped-log-time.md)
 - [A recovery that skipped no epoch reused member IDs](recovery/recovery-without-skip-reuses-member-id.md)
 - [One removed signer kept a loss unrecorded](recovery/removed-signer-keeps-loss-unrecorded.md)
+- [A recovery gave a new group's grant to the hosts of a deleted one](recovery/repeated-grant-reaches-a-deleted-group.md)
 - [A partitioned member fetched the branch that a completed recovery had dropped](recovery/replaced-member-fetches-dropped-branch.md)
 - [Queued RecordLoss requests revoked the certificates that a replacement had kept](recovery/replaced-queued-votes-revoke-kept.md)
 - [A change of the admins kept a loss unrecorded](recovery/replaced-signers-keep-loss-unrecorded.md)
@@ -165,6 +168,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A restart withdrew the claims beyond about 370 of one user](agent/hosts-restart-drops-many-claims.md)
 - [A slow start of the agent withdrew every running command](agent/hosts-slow-start-drops-claims.md)
 - [An ACME key file on a hung volume blocked every reload and the agent's start](agent/hung-acme-key-stops-agent.md)
+- [A file that was open on a hung volume stopped every reload command](agent/hung-open-file-stops-reloads.md)
 - [A reload program on a hung volume froze the whole agent](agent/hung-reload-program-freezes-agent.md)
 - [One hung volume blocked `systemctl reload septet-agent`](agent/hung-volume-blocks-unit-reload.md)
 - [A hung volume delayed a starting agent by 10 s for each 32 of its instances](agent/hung-volume-delays-start.md)
@@ -191,9 +195,11 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A slow reload command makes the agent unready](agent/reload-slow-command-makes-agent-unready.md)
 - [`crl --allow-stale` timed out on a slow link](agent/reload-stale-crl-saturates-link.md)
 - [A reload drops a certificate while the volume of a link is unmounted](agent/reload-unmounted-link-drops-certificate.md)
+- [A restarted agent did not know which instances were claims, or whose](agent/restart-forgets-claims.md)
 - [A restart of the agent gave a running command's instance to another claim](agent/restart-gives-claim-away.md)
 - [A Go client released an endpoint that its program had committed with `Submit`](agent/resubmitted-call-is-released.md)
 - [A reload command that rewrote `cert.pem` left one backup for each renewal](agent/rewritten-certificate-backups.md)
+- [The agent replaced the roots beside another cluster's certificate](agent/roots-beside-another-clusters-certificate.md)
 - [Generating many RSA keys stopped the agent's DNS, and discarded the keys](agent/rsa-keys-starve-agent.md)
 - [At the start, a linked directory could pass to another instance](agent/start-reassigns-shared-directory.md)
 - [A reader of the top-level files can get a certificate and a key of two renewals](agent/top-level-files-mismatch.md)
@@ -307,6 +313,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`doctor` passes a service file that every user can write](commands/doctor-misses-writable-service-file.md)
 - [`doctor` skips the files in a group-writable volume of root](commands/doctor-skips-group-writable-volume.md)
 - [`apply --dry-run` and `instance explain` missed refusals](commands/dry-run-and-explain-copy-rules.md)
+- [`apply --dry-run` passed with a rejected key](commands/dry-run-passes-rejected-key.md)
 - [One lying replica made `septet fleet --json` fail](commands/fleet-liar-breaks-json.md)
 - [Extensions, flags and filters were dropped silently](commands/further-input-dropped.md)
 - [One liar made `septet apply` fail on a valid file](commands/history-liar-fails-apply.md)
@@ -315,6 +322,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`replica init` overwrote an existing member.toml](commands/known-init-overwrites-member-file.md)
 - [The margin ignored a pending membership](commands/margin-ignores-pending-membership.md)
 - [safe-to-stop judged an earlier membership](commands/members-safe-to-stop-uses-old-epoch.md)
+- [One liar supplied the counts of `septet fleet`](commands/one-liar-supplies-fleet-counts.md)
+- [`host report` showed a certificate of a retired root as not revoked](commands/report-misses-retired-root.md)
 - [A restart of the agent killed a command whose standard error had no reader](commands/reports-run-closed-stderr-kills-command.md)
 - [After Ctrl-C, a script continued with the command after `septet run`](commands/reports-run-ctrl-c-continues-script.md)
 - [One signal to the process group reached the command twice](commands/reports-run-group-signal-doubled.md)
@@ -348,8 +357,10 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A `max_clock_skew` below the real skew prevented its own reversal](consensus/k4-clock-skew-blocks-its-reversal.md)
 - [A replica behind a gap verified every proposal again and again](consensus/lagging-replica-verifies-without-bound.md)
 - [A leader had valid requests refused by the order of its batches, and was not replaced](consensus/leader-arranges-refusals.md)
+- [A liar made the leader propose its own bundles twice](consensus/leader-repeats-its-own-bundle.md)
 - [A faulty leader or a view change replaced a batch that only logs held](consensus/leader-replaces-executed-batch.md)
 - [A lying replica committed a request that had been reported as rejected](consensus/liar-commits-rejected-request.md)
+- [A signer that forged its log size was never charged for late shares](consensus/liar-forges-its-progress.md)
 - [A lying leader made every issuance time out, and was not replaced](consensus/liars-costly-batches.md)
 - [A lying leader added about 1,000 empty batches a second to the log](consensus/liars-empty-batches.md)
 - [One lying replica raised the cluster-wide alert for slow requests](consensus/liars-slow-requests-alert.md)
@@ -371,9 +382,11 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A host whose mark was cleared warned that its endpoints cannot be restored](endpoints/down-mark-false-warning.md)
 - [After a fallback at the sender limit, `Submit` missed the call's entry](endpoints/fallback-hides-first-request.md)
 - [After a fallback and a key rotation, `Submit` rejects a call that has committed](endpoints/fallback-rotation-hides-commit.md)
+- [Dead hosts stayed in DNS if few hosts were alive](endpoints/few-live-hosts-keep-the-dead.md)
 - [An agent's start removed an endpoint that a command had registered](endpoints/followup-agent-start-releases-command-endpoint.md)
 - [`Deregister` directly after `NewIdentity` left the endpoint](endpoints/followup-deregister-keeps-endpoint.md)
 - [After the lifetime was lowered, a restored endpoint lapsed once per lifetime](endpoints/followup-lowered-lifetime-lapses.md)
+- [Under overload, a removal was dropped if its client closed](endpoints/followup-overload-drops-removal.md)
 - [A call that timed out cancelled a pending `SetAddress`](endpoints/followup-unknown-call-cancels-setaddress.md)
 - [A starting process sends no heartbeat until it has its listing](endpoints/heartbeats-wait-for-the-listing.md)
 - [A deregistered Consul service stayed in DNS for a lifetime](endpoints/history-consul-deregistered-service-stays.md)
@@ -403,6 +416,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [After a new join, the agent applied the endpoint of a refused service](endpoints/moves-rejoin-applies-refused-endpoint.md)
 - [After a new join, an unusable service made the agent register another service's former address](endpoints/operator-rejoin-registers-former-address.md)
 - [Two liars with wrong clocks had a live host marked down](endpoints/redated-round-repeats-a-liar.md)
+- [Replicas refused the heartbeats of live hosts, and then marked them down](endpoints/refused-heartbeats-mark-live-hosts.md)
 - [After a new join, an unchanged setting made the agent register a former address](endpoints/rejoin-registers-former-address.md)
 - [After a new join, two refused instances with one directory got their new endpoints](endpoints/rejoin-shared-directory-gets-endpoints.md)
 - [One host stalls execution with removals that remove nothing](endpoints/removals-read-every-registration.md)
@@ -418,6 +432,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An expired first certificate was pending for only 30 s](endpoints/standby-expired-svid-blocks-valid-one.md)
 - [A standby keeps a dead process's ports or endpoint in DNS](endpoints/standby-keeps-dead-registrations.md)
 - [A revocation changed a caller's default SVID until the renewal](endpoints/standby-revocation-changes-default-svid.md)
+- [A restarted agent that cannot adopt keeps a removed endpoint for 2 minutes](endpoints/successor-keeps-removed-endpoint.md)
 - [A host suspended the paths of its heartbeats, and was marked down after an outage](endpoints/suspended-heartbeat-paths.md)
 - [A program from before state version 3 was no standby](endpoints/tokens-failed-restart-drops-endpoint.md)
 - [A call with an unknown outcome keeps a lost release from being repeated](endpoints/unknown-call-keeps-a-lost-release.md)
@@ -478,13 +493,16 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Lookups and relays
 
+- [A backlog behind correct relays fed itself](names/backlog-feeds-itself.md)
 - [A burst from 40,000 hosts got lookups refused](names/burst-refuses-lookups.md)
 - [One faulty replica made a relay hold gigabytes of unverified replies](names/byzantine-future-epoch-exhausts-relay.md)
 - [A lying replica could fill a relay's memory with false versions](names/cancelling-steps-fill-a-relay.md)
 - [A delta made a resolver panic](names/delta-reads-a-pruned-node.md)
 - [One liar kept a mirror filling without end](names/fill-under-an-old-head.md)
 - [Lying relays and a forged load held a renewal for up to 16 minutes](names/forged-load-holds-a-renewal.md)
+- [Dead relays delayed calls by 25 s](names/history-dead-relays-delay-calls.md)
 - [A relay served a revoked host while a replica was partitioned](names/history-relay-serves-revoked-host.md)
+- [Silent relays cost a command one wait for each type of call](names/history-silent-relays-fail-cert-issue.md)
 - [Stale lookups kept a host with a slow link from becoming fresh](names/hosts-fallback-saturates-slow-link.md)
 - [A fresh sync discarded the names that were cached in an outage](names/hosts-fresh-sync-evicts-stale-names.md)
 - [Some errors of lookups had the wrong class](names/hosts-lookup-error-classes.md)
@@ -495,6 +513,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A commit delay of over a second refused every lookup](names/late-commits-refuse-lookups.md)
 - [Under load a liar held its hosts' lookups and requests](names/liar-holds-hosts-under-load.md)
 - [A lying replica could lengthen every round of a relay to 0.7 s](names/liar-lengthens-relay-rounds.md)
+- [A liar with a host's address held its renewals](names/liar-with-the-hosts-address-holds-a-renewal.md)
 - [A watch with `AllowStale` never called back](names/library-stale-watch-never-calls-back.md)
 - [A program at the limit of watches learned of a revocation a minute late](names/library-watch-limit-delays-revocation.md)
 - [A program at the limit of watches did not clear its down mark](names/library-watch-limit-keeps-down-mark.md)
@@ -523,7 +542,11 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Any key could make a relay back off from all replicas](names/relay-charges-replicas-for-a-hosts-call.md)
 - [A relay's state file and a replica's pid file were written only once](names/relay-state-file-not-restored.md)
 - [A CRL above 16 MiB crashed the relays](names/relays-long-crl-crashes-relays.md)
+- [A mirror that reached only relays never refilled](names/relays-mirror-cannot-refill-from-relays.md)
+- [Faulty relays extended an outage of lookups](names/relays-outage-extended-by-relays.md)
+- [Without UDP, a pause of 15 s marked live hosts](names/relays-pause-marks-without-udp.md)
 - [Silent relays kept a resolver from the replicas after an outage](names/relays-prolong-an-outage.md)
+- [Slow relays made agents refuse first lookups](names/relays-slow-relays-refuse-first-lookups.md)
 - [A resolver that had left its relays refused lookups although they worked again](names/resolver-stays-with-failing-replicas.md)
 - [A small request of a run kept the whole frame alive](names/run-keeps-its-frame-alive.md)
 - [A slow round of a relay made all its hosts evict their names](names/slow-round-evicts-names.md)
@@ -619,12 +642,15 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [After a move to late volumes, the next boot with late volumes halted the cluster](storage/disks-second-late-mount-halts.md)
 - [A WAL from before the last compaction voted as a current one](storage/disks-wal-from-before-compaction.md)
 - [Replicas of 17dd522 could open upgraded data, and connect to upgraded peers](storage/downgrade-not-refused.md)
+- [After a crash of all replicas, `/checkpoint` omitted a confirmed revocation](storage/followup-checkpoint-omits-reply-after-crash.md)
+- [A registration succeeded that no checkpoint covered](storage/followup-reply-precedes-checkpoint.md)
 - [A batch with more than 3 MiB of entries could not be fetched](storage/long-batch-cannot-be-fetched.md)
 - [A power loss hid a rollback of the last second's votes](storage/power-loss-hides-a-rollback-of-votes.md)
 - [One liar made the correct members prune retained entries after a recovery](storage/pruning-liar-deletes-retained-entries.md)
 - [The auditor and the snapshot repair ignored a raised retention](storage/raised-retention-is-ignored.md)
 - [`log mirror --repair` kept a damaged page of the epoch chain](storage/repair-keeps-damaged-chain-page.md)
 - [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
+- [A restart replayed the withdrawal of a whole fleet](storage/restart-replays-a-whole-withdrawal.md)
 - [A lowered retention made replicas download one snapshot in a loop](storage/retention-lowered-refetches-snapshot.md)
 - [A steady load stopped every scrub, and the replacement of a member](storage/steady-load-stops-repairs.md)
 - [A throttled job delayed the stop of a replica, and its appends](storage/throttle-delays-stop-and-append.md)
