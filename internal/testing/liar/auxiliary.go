@@ -24,6 +24,7 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"reserve-slots":      {summary: "claim votes in all slots, so that each new view starts with null batches", onSend: forMessage((*Liar).reserveSlots)},
 	"claim-progress":     {summary: "cosign only a size that the log never reaches", onSend: forMessage(claimProgress)},
 	"reset-progress":     {summary: "precede each cosignature with one of size 0, and repeat it", onSend: forMessage((*Liar).resetProgress)},
+	"overrun-window":     {summary: "as a stalling leader, fill all slots of one member and resign", onReceive: forMessage((*Liar).overrunWindow)},
 	"deny-pruning":       {summary: "announce a log without a pruned or missing entry", onSend: forMessage(denyPruning)},
 
 	"empty-batches":   {summary: "keep the pipeline full of empty batches", onTick: (*Liar).proposeEmptyBatches},

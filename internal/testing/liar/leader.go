@@ -3,7 +3,11 @@ package liar
 import (
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/consensus/pbft"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
 )
 
 // advanceAge dates consecutive batches in a sawtooth. The highest time becomes valid only after the
@@ -31,5 +35,29 @@ func (l *Liar) withholdSlot(p *packet) bool {
 		return false
 	}
 	p.delay = 850 * time.Millisecond
+	return true
+}
+
+// overrunDelay, from the first bundle of stalled requests, ends before the members complain with sites 70 ms apart.
+const overrunDelay = 30 * time.Millisecond
+
+// overrunWindow gives the last correct member a proposal for every slot, and resigns before it can relay them. The view
+// change of that member then has a reservation that the successor must use if the liars withhold theirs.
+func (l *Liar) overrunWindow(_ *packet, bundle *peermsg.Bundle) bool {
+	view := l.Node.Status().View
+	if bundle.Leader != 0 || l.Node.GetViewLeaderName() != l.config.Name || l.overrunView == view+1 {
+		return false
+	}
+	l.overrunView = view + 1
+	l.config.Scheduler.After(overrunDelay, func() {
+		epoch, honest, lastSlot := l.Node.Chain().Epoch(), l.listHonestMembers(), l.Node.CommittedView().Seal().Slot
+		payload := wire.Marshal(&state.Batch{Proposer: l.directory.Self, Time: schema.TimestampOf(l.config.Scheduler.WallTime())})
+		for offset := range uint64(pbft.SlotCapacity) {
+			statement := pbft.Statement{Phase: pbft.PhasePrepare, Epoch: epoch, View: view, Slot: lastSlot + 1 + offset, Digest: pbft.HashPayload(payload)}
+			l.send(honest[len(honest)-1], wrapConsensus(epoch, &pbft.Proposal{Vote: *l.signVote(pbft.Vote{Statement: statement}), Payload: payload}))
+		}
+		complaint := l.signVote(pbft.Vote{Statement: l.makeComplaint(view)})
+		l.broadcast(wrapConsensus(epoch, &pbft.Status{View: view, Active: true, Checkpoint: lastSlot, Complaint: complaint}))
+	})
 	return true
 }

@@ -66,6 +66,8 @@ type Liar struct {
 	joiner    FragmentJoiner
 	// loggedRequest is the first request that duplicate-requests has seen proposed.
 	loggedRequest []byte
+	// overrunView is the successor of the last view that overrun-window has ended.
+	overrunView uint64
 }
 
 // Open is node.Open for a replica that is honest until SetPlan.
