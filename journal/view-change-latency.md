@@ -103,6 +103,19 @@ That p99.9 is twice what the view changes explain, and its cause is unknown. The
 - A search of 60 pairs at 400 certificates a second found a worse one without a view change: both replicas of a site answer 176 ms late. It gives 471 ms for as long as it lasts, and gave 501 before these changes.
 - Nothing returns the leadership to the largest site.
 
+## Second reader
+
+An independent tester read these changes and those of signing, and found no way to fork the log, lose a batch, crash a replica or stop progress. That is a reading and a sample, and no proof.
+It found two regressions beside the view change: [a signer that forges its log size](bugs/consensus/liar-forges-its-progress.md), and [a leader that repeats its own bundle](bugs/consensus/leader-repeats-its-own-bundle.md).
+
+- **Liars can still force an excessive reservation.** With `overrun-window` the leader fills the slots of one correct member and resigns, and the liars withhold their view changes. At 70 ms and 300 requests a second
+  that replaced the correct successor too, with a p99 of 388 to 565 ms. The stalling pair gives 550. Before these changes `reserve-slots` alone replaced correct successors, and gave up to 828.
+- **Correct successors are replaced less often.** Twelve simulated cases, at 20, 70 and 200 ms, had 18 view changes in place of 29. At 200 ms one paused leader still costs two.
+- **A leader's pause is tolerated about as before.** At 2,550 requests a second, 100 ms replaced no leader in either version, and 150 ms did in both.
+- **Mixed with 717bba9d,** at version 4: five runs under load, with paused, killed or lying leaders at 20 to 200 ms, verified every request and blamed no correct peer. So did a chaos run with five scenarios. One with nine new replicas passed too.
+- **A link of 2 MB/s** gave a p99 of 489 to 579 ms around a paused leader, and 608 to 692 without the bundles of stalled requests; three runs each.
+- 793 new seeds of the sweep passed. A search of 60 pairs with another seed estimated at most 287 ms at p99, so it missed the pair of 471 ms above.
+
 ## Options that lost
 
 All on paper.
