@@ -145,7 +145,7 @@ A relay's connection holds about 13 kB and no goroutine, and a host's has one go
 
 ## The rules as built
 
-A host sends each request to two relays at once, so one faulty relay delays nothing. A relay with 256 requests in progress declines the second copy; it counts at most 16 of each other host. So does one whose recent requests have all taken over a second.
+A host sends each request to two relays at once, so one faulty relay delays nothing. A relay with 256 requests in progress declines the second copy; it counts at most 16 of each other host, and none that [a stall explains](latency-without-a-view-change.md). So does one whose recent requests have all taken over a second.
 The host then offers it no copy until near the end of its backlog, for up to 15 s.
 
 A relay sends each request to f+1 replicas: those of its datacenter, and then remote ones. All relays of a datacenter choose the same, since each replica with a copy has the certificate signed.

@@ -94,13 +94,14 @@ With those two changes, and `--instances 200000 faulty-churn@5`, no request fail
 | Longest stall | 514, 555, 564 | 443, 452, 427 |
 | p99.9 | 1,535, 1,518, 1,585 | 1,426, 1,426, 1,434 |
 
-That p99.9 is twice what the view changes explain, and its cause is unknown. The full size, with 18 relays and a paused pair, had 721.
+That p99.9 is twice what the view changes explain, since [the relays declined copies during the stall](latency-without-a-view-change.md). The full size, with 18 relays and a paused pair, had 721.
+
+A search of 60 pairs at 400 certificates a second found a worse one without a view change, with 471 ms: both replicas of a site answer 176 ms late. That is [now 237](latency-without-a-view-change.md).
 
 ## Open
 
 - A lying pair still costs about 230 ms until the first view ends, 160 for the second leader, and 215 until the receipts. That gives a p99 of about 445 ms before any noise. Going lower takes a shorter tolerance for a correct leader's pause, or a successor that liars cannot predict.
 - On noisy machines a lying leader still gets 13 slow steps, since it is never silent.
-- A search of 60 pairs at 400 certificates a second found a worse one without a view change: both replicas of a site answer 176 ms late. It gives 471 ms for as long as it lasts, and gave 501 before these changes.
 - Nothing returns the leadership to the largest site.
 
 ## Second reader

@@ -6,6 +6,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/stall"
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/peers"
 	"github.com/lomafreight/septet/internal/host/submit"
@@ -20,6 +21,9 @@ const (
 	maxBacklogBytes, requestOverhead = 256 << 20, 512
 	// maxLightLoad is the number of unanswered requests from which a relay declines hedges.
 	maxLightLoad = 256
+	// Up to maxStalledLoad further ones do not count if a stall of the replicas explains them, until stallDrainTime after its end.
+	// The sum is below the window's capacity, so a relay with a backlog always declines.
+	maxStalledLoad, stallDrainTime = 3 * maxLightLoad, 500 * time.Millisecond
 	// It also declines them if a request has taken the replicas maxLightLatency, and none less, in the last latencyPeriod.
 	maxLightLatency, latencyPeriod = time.Second, 2 * time.Second
 	// At a light load, a forwarded request continues for cancellationDelay after its host has cancelled it. Otherwise the
@@ -42,6 +46,9 @@ type forwarder struct {
 	fastUntil, slowUntil time.Duration
 	// The last commit has taken latency at the replicas, after queueingDelay here.
 	latency, queueingDelay time.Duration
+	// progressAt is the time of the last commit, or of the last request that found none pending.
+	progressAt time.Duration
+	stall      stall.Allowance
 }
 
 // ForwardingStats describes the requests of hosts.
@@ -79,10 +86,12 @@ func (f *forwarder) getStats() ForwardingStats {
 	return stats
 }
 
-// isLoaded ignores the backlog of a few other hosts, so that those cannot take the second path from the rest.
+// isLoaded ignores the backlog of a few other hosts, so that those cannot take the second path from the rest. Hosts whose
+// other relay is faulty need that path during a stall of the replicas too.
 func (f *forwarder) isLoaded(r *forwardedRequest) bool {
 	now := f.host.Now()
-	return f.window.getLoad(r.account) >= maxLightLoad || now < f.slowUntil && now >= f.fastUntil
+	f.stall.Update(now, now-f.progressAt, stallDrainTime, f.capacity.GetRate())
+	return f.window.getLoad(r.account) >= maxLightLoad+min(f.stall.GetCount(), maxStalledLoad) || now < f.slowUntil && now >= f.fastUntil
 }
 
 // declineHedge names how long the backlog delays a host's first result, and when it ends. A host asks again then, and sends a
@@ -97,7 +106,8 @@ func (f *forwarder) declineHedge() *schema.Refusal {
 
 func (f *forwarder) observeCommit(arrivedAt, sentAt time.Duration) {
 	f.latency, f.queueingDelay = f.host.Now()-sentAt, sentAt-arrivedAt
-	f.capacity.AddResult(f.host.Now())
+	f.progressAt = f.host.Now()
+	f.capacity.AddResult(f.progressAt)
 	f.window.capacity = f.capacity.GetLimit(submit.MaxRequestsInFlight)
 	if now := f.host.Now(); now-sentAt < maxLightLatency {
 		f.fastUntil = now + latencyPeriod
@@ -131,6 +141,9 @@ func (f *forwarder) acceptRequest(c *call, message *protocol.RelayedSubmit) {
 	r := &forwardedRequest{
 		call: c, account: c.GetAccount(), arrivedAt: f.host.Now(),
 		message: protocol.RelayedSubmit{Host: c.Key, Nonce: message.Nonce, Request: message.Request},
+	}
+	if f.window.sharedLoad == 0 {
+		f.progressAt = r.arrivedAt
 	}
 	switch {
 	case session.requests[c.CallID] != nil:

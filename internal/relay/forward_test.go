@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -37,6 +38,42 @@ func TestBacklogKeepsACancelledRemovalAndDropsACancelledOpening(t *testing.T) {
 		h.Clock.RunFor(time.Second)
 		if count := core.forwarder.getStats().Queued; count != expectedCount {
 			t.Errorf("%d requests are queued after the cancellation of a %T, expected %d", count, operation, expectedCount)
+		}
+	}
+}
+
+func TestStallOfTheReplicasIsNoLoad(t *testing.T) {
+	const commitInterval = 2 * time.Millisecond
+	for _, test := range []struct {
+		name                 string
+		pendingCount         int
+		stall, laterProgress time.Duration
+		isLoaded             bool
+	}{
+		{"no stall", 400, 0, 0, true},
+		{"a stall", 400, 600 * time.Millisecond, 0, false},
+		{"the end of a stall", 400, 600 * time.Millisecond, 100 * time.Millisecond, false},
+		{"a lasting load after a stall", 400, 600 * time.Millisecond, time.Second, true},
+		{"a stall with a backlog", 1024, time.Minute, 0, true},
+	} {
+		h := hosttest.New(t, host.Config{Chain: verifytest.NewLog(7).Chain, HostKey: verifytest.DeriveKey("relay"), IsRelay: true})
+		f, hedge := newForwarder(h.Host), &forwardedRequest{account: "host"}
+		f.window.start = func(*job[*forwardedRequest]) {}
+		commitFor := func(duration time.Duration) {
+			for range duration / commitInterval {
+				h.Clock.RunFor(commitInterval)
+				f.observeCommit(h.Now(), h.Now())
+			}
+		}
+		commitFor(10 * time.Second)
+		for number := range test.pendingCount {
+			f.window.addJob(strconv.Itoa(number), nil)
+		}
+		h.Clock.RunFor(test.stall)
+		f.isLoaded(hedge)
+		commitFor(test.laterProgress)
+		if isLoaded := f.isLoaded(hedge); isLoaded != test.isLoaded {
+			t.Errorf("%s: isLoaded is %t with %d pending requests, expected %t", test.name, isLoaded, test.pendingCount, test.isLoaded)
 		}
 	}
 }

@@ -59,7 +59,7 @@ type Attempt[K comparable] struct {
 
 func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	caller, now := c.caller, c.caller.getNow()
-	cost := caller.getCost(r, c.isRetry() && r.getBackoff(c.IsRedundant).isSuspect)
+	cost := caller.getCost(r, (isOptional || c.isRetry) && r.getBackoff(c.IsRedundant).isSuspect)
 	caller.budget.spend(now, cost)
 	if c.IsRedundant && cost > 0 {
 		caller.requestDebtEnd = caller.budget.getAvailableAt(now, cost, false)
@@ -76,7 +76,7 @@ func (c *Call[K]) startAttempt(r *replicaState[K], isOptional bool) {
 	r.startedCount++
 	attempt.number = r.startedCount
 	c.attempts, r.attempts = append(c.attempts, attempt), append(r.attempts, attempt)
-	c.startedCount++
+	c.isRetry = c.isRetry || !isOptional || !c.IsRedundant
 	if c.isUrgent() {
 		r.hasHadUrgentCall = true
 	} else {

@@ -135,9 +135,9 @@ func TestNewRequestIsSentWhileRetriesWait(t *testing.T) {
 	f.requireResults(1, roundTrip)
 }
 
-func TestQueuedRequestHasNoOptionalAttempt(t *testing.T) {
+func TestLoadedReplicasGetOneCopyOfTheQueuedRequests(t *testing.T) {
 	f := newFixture(t)
-	setBehaviour(f.replicas, discardAttempt)
+	setBehaviour(f.replicas, serveUnderLoad(time.Second))
 	f.replicas[0].behaviour = ignoreAttempt
 	f.startRequests(20)
 	f.RunFor(9 * roundTrip)
@@ -146,13 +146,23 @@ func TestQueuedRequestHasNoOptionalAttempt(t *testing.T) {
 
 // No result exposes the silent primary, as during a change of the leader.
 func TestRequestsBehindASilentPrimaryMoveToConnectedReplicas(t *testing.T) {
-	f := newFixture(t)
-	setBehaviour(f.replicas, discardAttempt)
-	f.replicas[0].behaviour = ignoreAttempt
-	f.startRequests(20)
-	f.RunFor(20 * roundTrip)
-	f.expectEqual("required attempt count of the second replica", f.replicas[1].requiredCount, 19)
-	f.expectEqual("dial count", f.sumCounts().dialCount, 3)
+	for _, isLoaded := range []bool{false, true} {
+		f := newFixture(t)
+		setBehaviour(f.replicas, discardAttempt)
+		if isLoaded {
+			setBehaviour(f.replicas, serveUnderLoad(time.Minute))
+		}
+		f.replicas[0].behaviour = ignoreAttempt
+		f.startRequests(20)
+		f.RunFor(20 * roundTrip)
+		if isLoaded {
+			f.expectEqual("required attempt count of the second replica", f.replicas[1].requiredCount, 19)
+		} else {
+			f.expectEqual("pending attempt count of the second replica", len(f.replicas[1].pending), 20)
+			f.expectEqual("pending attempt count of the third replica", len(f.replicas[2].pending), 20)
+		}
+		f.expectEqual("dial count", f.sumCounts().dialCount, 3)
+	}
 }
 
 // The other replicas decline the copies of the first requests, which the primary then skips while it serves a steady load.

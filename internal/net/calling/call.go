@@ -49,12 +49,13 @@ type Call[K comparable] struct {
 	element   *list.Element
 	startedAt time.Duration
 	hasEnded  bool
-	// isQueued is set while the call is in the Caller's failedCalls.
+	// isQueued is set while the call is in one of the Caller's queues.
 	isQueued bool
-	// attempts holds the pending ones of startedCount.
-	attempts     []*Attempt[K]
-	startedCount int
-	failures     []*callFailure[K]
+	// isRetry is set by the first attempt, except by the copies that a redundant call sends while it waits for a window.
+	isRetry bool
+	// attempts holds the pending ones.
+	attempts []*Attempt[K]
+	failures []*callFailure[K]
 	// timerID identifies the only hedge timer that is in force.
 	timerID int
 	// inconclusive holds the refusals that no replica has been charged with. The call starts no required attempt while isPaused.
@@ -132,8 +133,6 @@ func (c *Call[K]) endCall() {
 
 func (c *Call[K]) isUrgent() bool { return c.HedgeInterval > 0 }
 
-func (c *Call[K]) isRetry() bool { return c.startedCount > 0 }
-
 // isFannedOut reports whether any f+1 replicas suffice. After a permanent refusal they may not, since a
 // rejection needs f+1 that respond.
 func (c *Call[K]) isFannedOut() bool { return c.IsRedundant && c.countPermanentRefusals() == 0 }
@@ -197,14 +196,15 @@ func (c *Call[K]) orderCandidates(ranked []*replicaState[K]) []*replicaState[K] 
 	return candidates
 }
 
-// needsRequiredAttempt reports whether every pending attempt, if there is any, may still be declined.
+// needsRequiredAttempt reports whether every pending attempt, if there is any, may still be declined. No copy replaces the
+// first required attempt, or a liar could take over the calls that wait for a correct primary.
 func (c *Call[K]) needsRequiredAttempt() bool {
-	return !c.hasEnded && !c.isPaused && !slices.ContainsFunc(c.attempts, func(a *Attempt[K]) bool { return !a.IsOptional || a.isAcknowledged })
+	isBinding := func(a *Attempt[K]) bool { return !a.IsOptional || a.isAcknowledged }
+	return !c.hasEnded && !c.isPaused && (!c.isRetry || !slices.ContainsFunc(c.attempts, isBinding))
 }
 
 func (c *Call[K]) requeueIfNeeded() {
 	if !c.isQueued && c.needsRequiredAttempt() {
-		c.isQueued = true
 		c.caller.queueCall(&c.caller.failedCalls, c)
 	}
 }

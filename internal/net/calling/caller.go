@@ -95,7 +95,7 @@ func (c *Caller[K]) queueCall(queue *[]*Call[K], call *Call[K]) {
 	if call.isUrgent() {
 		queue = &c.urgentCalls
 	}
-	*queue = append(*queue, call)
+	*queue, call.isQueued = append(*queue, call), true
 }
 
 // SpendDial reports whether work that is not a Call may dial a replica now, and if so spends the budget.
@@ -187,11 +187,11 @@ func (c *Caller[K]) startRequiredAttempts(queue []*Call[K], ranked []*replicaSta
 	return nil
 }
 
-// startRequiredAttempt reports whether it has. An urgent call does not wait for the dial of a better replica than
+// startRequiredAttempt reports whether call may leave its queue. An urgent call does not wait for the dial of a better replica than
 // the one that is connected, but goes to both. Of queuedCount calls, only as many wait for a replica's window as that replica can take.
 func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K], queuedCount int) bool {
 	candidates := call.orderCandidates(ranked)
-	if index := slices.IndexFunc(candidates, c.isConnected); index > 0 && call.isUrgent() && !call.isRetry() {
+	if index := slices.IndexFunc(candidates, c.isConnected); index > 0 && call.isUrgent() && !call.isRetry {
 		call.startAttempt(candidates[index], false)
 		if c.needsDial(candidates[0]) && c.chooseReplica(call, candidates[:1], true) != nil {
 			call.startAttempt(candidates[0], true)
@@ -212,7 +212,10 @@ func (c *Caller[K]) startRequiredAttempt(call *Call[K], ranked []*replicaState[K
 		candidates = slices.DeleteFunc(candidates, func(other *replicaState[K]) bool { return other == r || !mayDial && !c.isConnected(other) })
 		r = c.chooseReplica(call, candidates, false)
 	}
-	if r == nil || !r.hasOpenWindow() && !call.isUrgent() {
+	if r == nil { // A call whose copies have taken the remaining replicas must not block the queue.
+		return slices.ContainsFunc(call.attempts, (*Attempt[K]).isAccepted)
+	}
+	if !r.hasOpenWindow() && !call.isUrgent() {
 		return false
 	}
 	// An urgent call does not rely on a dial, so that the failure of any other attempt starts the next at once.
@@ -231,14 +234,16 @@ func (c *Caller[K]) isWindowStuck(r *replicaState[K]) bool {
 	return !r.hasOpenWindow() && r.isSilent && c.awaitTime(r.silentSince+c.getTimeout())
 }
 
-// startOptionalAttempts offers r the redundant calls that have fewer than f+1 attempts, newest first.
+// startOptionalAttempts offers r the redundant calls that have fewer than f+1 attempts, newest first. That includes those which wait for
+// the primary's window, which a liar opens as slowly as it likes, unless they are so many that startRequiredAttempt spreads them.
 // Of a backlog that another replica is draining, r gets only those that it has skipped, and one other in each stallTimeout.
 func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 	hasCapacity := func() bool {
 		return r.redundantCount < c.redundantCalls.Len() && r.hasOpenOptionalWindow() && !r.isFull() && c.isReady(r, r.retryState, true)
 	}
 	offerCall := func(call *Call[K]) {
-		if len(call.attempts) > 0 && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
+		mayPrecede := !call.isRetry && c.redundantCalls.Len() <= MaxAttemptsPerReplica
+		if (len(call.attempts) > 0 || mayPrecede) && len(call.attempts) <= c.maxFaulty && call.isEligible(r) {
 			call.startAttempt(r, true)
 		}
 	}
@@ -267,7 +272,7 @@ func (c *Caller[K]) startOptionalAttempts(r *replicaState[K]) {
 
 // chooseReplica returns the first of candidates that can take an attempt of call now, or nil.
 func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], isOptional bool) *replicaState[K] {
-	if call.IsRedundant && call.isRetry() && c.isClusterBackingOff() {
+	if call.IsRedundant && call.isRetry && c.isClusterBackingOff() {
 		return nil
 	}
 	for _, r := range candidates {
@@ -275,7 +280,7 @@ func (c *Caller[K]) chooseReplica(call *Call[K], candidates []*replicaState[K], 
 			continue
 		}
 		// A call's first attempt on an open connection is no amplification, and another call's failure must not delay it.
-		if !call.isRetry() && !c.needsDial(r) {
+		if !call.isRetry && !c.needsDial(r) {
 			return r
 		}
 		if c.isReadyFor(call, r, isOptional) {

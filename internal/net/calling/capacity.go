@@ -23,6 +23,9 @@ func (c *Capacity) AddResult(now time.Duration) {
 	c.countedAt = now
 }
 
+// GetRate returns the number of results in a second, as of the last one.
+func (c *Capacity) GetRate() float64 { return c.recentCount / capacityPeriod.Seconds() }
+
 // GetLimit returns the bound as of the last result. It is at least minLimit.
 func (c *Capacity) GetLimit(minLimit int) int {
 	return min(max(int(c.recentCount), minLimit), maxCapacityFactor*minLimit)

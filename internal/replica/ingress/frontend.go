@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/histogram"
 	"github.com/lomafreight/septet/internal/base/sched"
+	"github.com/lomafreight/septet/internal/base/stall"
 	"github.com/lomafreight/septet/internal/base/statetimer"
 	"github.com/lomafreight/septet/internal/consensus/admission"
 	"github.com/lomafreight/septet/internal/crypto/issuer"
@@ -103,7 +104,7 @@ type Frontend struct {
 	windowRequests int
 	windowLimit    admission.WindowLimit
 	windowTimer    statetimer.Timer
-	stall          stallAllowance
+	stall          stall.Allowance
 
 	estimator  waitEstimator
 	completion completion

@@ -27,10 +27,8 @@ const (
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
 	maxCountedLoad      = 512
 	maxCountedRoundTrip = 150 * time.Millisecond
-	// A pause of the answers explains stallRateFactor times their last rate, for up to maxCountedStall. Those requests are
-	// answered within stallDrainTime and the network's time.
-	stallRateFactor                 = 2
-	maxCountedStall, stallDrainTime = time.Second, 100 * time.Millisecond
+	// The requests of a stall are answered within stallDrainTime and the network's time.
+	stallDrainTime = 100 * time.Millisecond
 )
 
 // countInTransit returns how many requests distance keeps in progress at lightRequestsPerSecond.
@@ -61,21 +59,12 @@ func (f *Frontend) isLoadLight() bool {
 		f.Executor.CountWithdrawingHosts() < maxLightWithdrawal
 }
 
-// A stallAllowance holds the largest result of countStalled until expiresAt.
-type stallAllowance struct {
-	count     int
-	expiresAt time.Duration
-}
-
-// countStalled returns how many requests a recent pause of the answers explains. They wait for a leader and for no processor,
-// and they need their hedges most then, since the faulty leaders are entry replicas too.
+// countStalled returns how many requests a recent pause of the answers explains.
 func (f *Frontend) countStalled() int {
-	now := f.Scheduler.Now()
-	count := int(stallRateFactor * f.windowLimit.GetAnswerRate() * min(now-f.estimator.lastProgress, maxCountedStall).Seconds())
-	if f.countLoad() > 0 && (count >= f.stall.count || now > f.stall.expiresAt) {
-		f.stall = stallAllowance{count, now + stallDrainTime + f.getNetworkTime()}
+	if now := f.Scheduler.Now(); f.countLoad() > 0 {
+		f.stall.Update(now, now-f.estimator.lastProgress, stallDrainTime+f.getNetworkTime(), f.windowLimit.GetAnswerRate())
 	}
-	return f.stall.count
+	return f.stall.GetCount()
 }
 
 // CountQueued returns the number of requests that lengthen the deadline of the leader monitor. Beyond minLightLoad,

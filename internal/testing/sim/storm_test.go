@@ -61,3 +61,12 @@ func TestTwoPeersCannotFillALinkWithFetches(t *testing.T) {
 		t.Errorf("%d view changes, expected none", result.ViewChangeCount)
 	}
 }
+
+// Each relay of that site has more requests in one delay than fit in its window at a replica. If their copies wait for that
+// window too, the slowest takes over 450 ms.
+func TestSiteWhoseReplicasAcknowledgeLateDelaysNoRequest(t *testing.T) {
+	runStorm(t, Storm{
+		Duration: 2500 * time.Millisecond, ChangesPerSecond: 330, SiteDelay: 35 * time.Millisecond, RelaysPerSite: 2,
+		FaultyReplicas: []string{"r6", "r7"}, FaultDelay: 200 * time.Millisecond, Fault: "favour-accomplices,delay=all:for=176ms",
+	}, 350*time.Millisecond)
+}
