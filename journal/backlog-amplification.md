@@ -74,9 +74,8 @@ With the reference first, the first issuance took 101 s against 89. So the gap i
 A cold restart of 12,000 hosts and 24,000 instances on one core collapsed at c234388e, with 10 to 30 entries a second and 1,426 live hosts marked in 130 s. At 1661fbc4 it took 156 s and marked none, with 774 sockets.
 It still lost its first minute to 132,000 dials without a grant and a million datagrams, and the hosts signed 25,500 openings. I did not find which commit made the difference, and two runs cannot exclude chance.
 
+My explanation of those marks is that [late members could not count a host after their restart](bugs/endpoints/late-members-mark-live-hosts.md). That is fixed, and these runs were not repeated.
+
 ## Open
 
-- **Late members cannot count a host after their restart.** A row counts only if it has the member's clock, which a host learns from an acknowledgement. A relay drops those after 700 ms, and an overloaded member drops datagrams.
-  The host is then marked although each of its rows arrives. `heartbeat.KnownBugLateMembersNeverCountAHostAfterTheirRestart` shows it, and it is my explanation of the marks in the cold restarts above.
-  A relay could keep late acknowledgements and return them with the host's next call, which changes the protocol. Members that count no silence while they drop datagrams would let a flood keep dead hosts.
 - A backlog of openings that exceeds 30 s makes them expire. Serving the newest first would keep them valid, but half of that queue is at the replicas. A longer validity would let a liar revive a dead process for longer.

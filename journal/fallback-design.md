@@ -94,7 +94,7 @@ In another pair it took 139 and 73 s against 120 and 58 s without any fallback, 
 
 ## What remains
 
-- Heartbeat datagrams need no grant. In a cold restart of 12,000 hosts with all replicas on one core, they slow the replicas until live hosts are marked.
+- Heartbeat datagrams need no grant. In a cold restart of 12,000 hosts with all replicas on one core, they slowed the replicas until live hosts were marked. [One cause of those marks](bugs/endpoints/late-members-mark-live-hosts.md) is fixed, and the run was not repeated.
 - Step 4 has a capacity: 352 sockets of 3 s each are 117 connections a second for each replica, or 32 beside 256 resolvers. More hosts than that, all behind lying relays, are served in turn.
 - Lying relays that stay connected leave the syncs of about 1,800 hosts to the replicas, where the earlier bound was 14,000. That is the price of 500 sockets.
 - A host that has yet to enrol has no key, so an attacker with its address and all its relays can delay its enrolment. It admitted itself after 4 to 16 minutes before.
@@ -140,3 +140,10 @@ These limits remain:
 - By reading: step 4 covers only a certificate that is still valid. Five busy replicas with a slow log serve 40 hosts a second there, or 6,000 in the 150 s. A certificate that has expired waits with the other calls.
 - By reading: a ticket that claims a grant can evict. So 48 addresses, or 352 hostile hosts, that reconnect every 3 s keep the others of their class from a socket.
 - By reading: a tag never changes, so whoever has recorded the requests of k hosts counts as k hostile keys.
+
+## The exemption of `loss-behind-lying-relays`
+
+That chaos scenario lets every call behind relays fail. Without the exemption, six of seven runs passed, on the seeds 1 to 6. The first run of seed 1 never completed its recovery, so nothing was checked, and the exemption remains.
+
+The relays had no part in that. The scenario kills the replicas one at a time while the admins revoke, and two replicas had stored a revocation that a third had not. On that run's data `septet recover` rightly asks for
+`--control-from`, which the scenario's operator did not pass then, and does now.

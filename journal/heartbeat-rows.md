@@ -16,7 +16,7 @@ answers each valid row with its clock and a MAC. Today the forwarder is a replic
 
 - **Acknowledgements replace trust in delivery.** A process that lacks five tries another forwarder. A member that cannot verify a row gives none, so it need never count one.
 - **The member's clock replaces the log as the date.** The process extrapolates it from the last acknowledgement, from the time at which it sent that row, so a date is never
-  early. It ignores an acknowledgement after 2 s, so a date is at most 2 s late, and delays do not add up. The clock starts at a random value, which makes rows from before
+  early. It credits an acknowledgement with at most 2 s of its round trip, so a date is at most 2 s late, and delays do not add up. The clock starts at a random value, which makes rows from before
   a restart stale without a stored counter. The price is one more round trip after each start of a process or a member.
 - **The previous key.** The first design sent a second row for two minutes after a rotation. The process instead keeps the key under which the member last answered, and adds
   that row until the member answers under the new one. That needs no timer, and covers two rotations in a row. The member derives keys back to back on one core, about 6 s for 100,000 hosts (estimated from 53 µs a key).
@@ -63,7 +63,7 @@ A member accepts it for 2 minutes from its first use after the last row with the
 
 A member acknowledges every valid row, and counts it from its date if that is less than 21 s before `now` and at most 2.1 s after it. A process
 dates a row with `now` of the last acknowledgement, plus the time since it created the row that this answered. That adds at most
-2 s to the time since the acknowledgement's arrival, and only a starved process accepts a later one. After a member's key rotation it adds a row under the previous key, which the member accepts for 2 minutes.
+2 s to the time since the acknowledgement's arrival, and a later one [only corrects a wrong date](bugs/endpoints/late-members-mark-live-hosts.md), unless the process is starved. After a member's key rotation it adds a row under the previous key, which the member accepts for 2 minutes.
 
 A datagram is a random `u64` and a list of one or two rows, whose length takes two bytes. The answer repeats that number, with a list of one
 acknowledgement for each row, which is zero for an invalid one.

@@ -19,12 +19,12 @@ const columnRedialDelay = 500 * time.Millisecond
 func newHeartbeatForwarder(h *host.Host) (forwarder *heartbeat.Forwarder) {
 	members, redialAt := h.Peers.NewSibling(), map[schema.MemberID]time.Duration{}
 	return heartbeat.NewForwarder(h.Scheduler, func(to schema.MemberID, column *heartbeat.Column) {
-		scope := h.Lifetime.WithTimeout(heartbeat.MaxAckDelay)
+		round, scope := column.Round, h.Lifetime.WithTimeout(heartbeat.MaxLateAckDelay)
 		finish := env.CloseBefore(scope, func(reply *protocol.HeartbeatReply, _ error) {
 			if reply == nil {
-				forwarder.ReportFailure(to, column.Round)
+				forwarder.ReportFailure(to, round)
 			} else {
-				forwarder.ReceiveAcks(to, &heartbeat.ColumnAcks{Round: column.Round, Acks: reply.Acks})
+				forwarder.ReceiveAcks(to, &heartbeat.ColumnAcks{Round: round, Acks: reply.Acks})
 			}
 		})
 		member := h.Trust.GetChain().Latest().ByID(to)
@@ -32,7 +32,7 @@ func newHeartbeatForwarder(h *host.Host) (forwarder *heartbeat.Forwarder) {
 			finish(nil, nil)
 			return
 		}
-		members.ConnectToMember(scope, member, func(connection *peers.Connection, err error) {
+		members.ConnectToMember(scope.WithTimeout(heartbeat.MaxAckDelay), member, func(connection *peers.Connection, err error) {
 			if err != nil {
 				redialAt[to] = h.Now() + columnRedialDelay
 				finish(nil, err)
@@ -51,6 +51,7 @@ func (s *Session) forwardHeartbeat(c *call, message *protocol.Heartbeat) {
 		if heartbeat.CountCurrentAcks(message, reply) > membership.MaxFaulty() {
 			s.permit.extendAdmission(startedAt)
 		}
+		s.core.heartbeats.AddLateAcks(message, reply)
 		c.Reply(reply)
 	})
 	if refusal != nil {

@@ -406,6 +406,11 @@ var mutants = []mutant{
 		"internal/names/heartbeat", "ForwarderCannotPostdate",
 	},
 	{
+		"a withheld acknowledgement replaces a newer estimate of a member's clock", "internal/names/heartbeat/signer.go",
+		"round.createdAt < state.updatedAt || ", "",
+		"internal/names/heartbeat", "LateAcksNeitherPostdate",
+	},
+	{
 		"a late acknowledgement counts", "internal/names/heartbeat/signer.go",
 		"now-round.createdAt > round.maxAckDelay || ", "",
 		"internal/names/heartbeat", "LateAcknowledgementIsIgnored",

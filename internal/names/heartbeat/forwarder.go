@@ -60,6 +60,7 @@ type Forwarder struct {
 	// silent holds the members that have left a column unanswered, and have answered none since. No batch waits for f of them,
 	// so that the loss of a datacenter leaves the hosts their margin before ForwarderTimeout.
 	silent map[schema.MemberID]bool
+	lateAcks
 }
 
 type batch struct {
@@ -84,7 +85,9 @@ type pendingCall struct {
 
 // NewForwarder returns a Forwarder whose send may drop a Column, and may call ReceiveAcks or ReportFailure.
 func NewForwarder(scheduler sched.Scheduler, send func(to schema.MemberID, column *Column)) *Forwarder {
-	return &Forwarder{scheduler: scheduler, send: send, sent: map[uint64]*batch{}, silent: map[schema.MemberID]bool{}}
+	f := &Forwarder{scheduler: scheduler, send: send, sent: map[uint64]*batch{}, silent: map[schema.MemberID]bool{}}
+	f.unanswered = map[columnID][]Selector{}
+	return f
 }
 
 // Forward delivers the rows of call for the members of membership. It either returns a refusal or calls reply once.
@@ -127,6 +130,7 @@ func (b *batch) addRow(row protocol.AddressedRow, ack *protocol.HeartbeatAck) {
 }
 
 func (f *Forwarder) sendBatch() {
+	f.expireLateAcks(f.scheduler.Now())
 	f.lastRound++
 	b, round := f.collecting, f.lastRound
 	f.collecting, f.sent[round] = nil, b
@@ -148,6 +152,7 @@ func (f *Forwarder) ReceiveAcks(from schema.MemberID, answer *ColumnAcks) {
 	delete(f.silent, from)
 	b := f.sent[answer.Round]
 	if b == nil {
+		f.storeLateAcks(from, answer)
 		return
 	}
 	position := b.findColumn(from)
@@ -162,6 +167,7 @@ func (f *Forwarder) ReceiveAcks(from schema.MemberID, answer *ColumnAcks) {
 
 // ReportFailure ends the wait for member in round.
 func (f *Forwarder) ReportFailure(member schema.MemberID, round uint64) {
+	delete(f.unanswered, columnID{member, round})
 	if b := f.sent[round]; b != nil && b.findColumn(member) >= 0 {
 		b.maxFaulty--
 		f.removeColumn(round, b.findColumn(member))
@@ -179,6 +185,9 @@ func (f *Forwarder) removeColumn(round uint64, position int) {
 func (f *Forwarder) finishBatch(round uint64) {
 	b := f.sent[round]
 	delete(f.sent, round)
+	for _, column := range b.columns {
+		f.awaitLateAcks(round, column)
+	}
 	for _, call := range b.calls {
 		call.reply(call.result)
 	}

@@ -6,7 +6,7 @@
 //
 // Invariants: only the host and the member itself can create a row or an acknowledgement that the other accepts. A
 // row is dated on its member's clock, at most MaxAckDelay after its creation, so withholding or replaying it gains no
-// more than that. Its date precedes its creation only if a starved host has read the member's clock later than MaxAckDelay.
+// more than that. Its date precedes its creation only if the host has read the member's clock later than MaxAckDelay.
 package heartbeat
 
 import (
@@ -21,7 +21,7 @@ import (
 const (
 	// Interval is the time from a delivered heartbeat to the next.
 	Interval = 4 * time.Second
-	// MaxAckDelay is the time after the creation of a row from which its acknowledgement is ignored, unless the host is starved.
+	// MaxAckDelay is the time after the creation of a row from which its acknowledgement delivers no round, unless the host is starved.
 	MaxAckDelay = 2 * time.Second
 	// Timeout is the silence after which a member suspects an incarnation. It admits a pause of 15 s.
 	Timeout = Interval + 15*time.Second + MaxAckDelay

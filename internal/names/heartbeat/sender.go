@@ -2,6 +2,7 @@ package heartbeat
 
 import (
 	"crypto/ed25519"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -90,8 +91,14 @@ type Sender struct {
 	roundCount      uint32
 	// skipsDatagrams is set for every second round of an outage.
 	skipsDatagrams bool
-	// awaited holds the members for which one datagram's answer is accepted after the end of its round.
-	awaited []schema.MemberID
+	// awaited holds the sources of which one answer is accepted after the end of its round.
+	awaited []answerSource
+}
+
+// An answerSource is a member and the way to it. The zero value is whichever member forwards for a host without relays.
+type answerSource struct {
+	member     schema.MemberID
+	isDatagram bool
 }
 
 // Start sends heartbeats from delay on, until scope is cancelled.
@@ -109,6 +116,8 @@ type delivery struct {
 	forwarded, direct, fallback Tally
 	// reached holds the members that have answered the forwarder or a datagram. The latter needs no valid acknowledgement.
 	reached memberSet
+	// redated holds the members whose clocks the acknowledgements of earlier rounds have corrected.
+	redated memberSet
 	// unawareCount counts the members that have answered a datagram without a valid acknowledgement.
 	unawareCount int
 	// fallbackMembers are those of the third path.
@@ -141,7 +150,9 @@ func (s *Sender) startRound() {
 	if now >= s.fallbackAt && s.Cluster.HasRelays() {
 		d.callFallbackMembers(s.unreached, 1)
 	}
-	d.demote = s.Cluster.ForwardHeartbeat(d.scope, d.Call, s.rank, func(reply *protocol.HeartbeatReply) {
+	callScope := d.newForwarderScope()
+	d.demote = s.Cluster.ForwardHeartbeat(callScope, d.Call, s.rank, func(reply *protocol.HeartbeatReply) {
+		defer callScope.Close()
 		d.forwarded = d.checkReply(reply)
 		d.reached |= d.forwarded.answered
 		d.endPath()
@@ -186,7 +197,9 @@ func (d *delivery) callFallbackMembers(candidates []schema.MemberID, maxCount in
 		}
 		d.fallbackMembers = append(d.fallbackMembers, id)
 		d.pendingCount++
-		d.Cluster.SendHeartbeat(d.scope, member, d.Call, func(reply *protocol.HeartbeatReply) {
+		callScope := d.newAnswerScope(d.scope, answerSource{member: id})
+		d.Cluster.SendHeartbeat(callScope, member, d.Call, func(reply *protocol.HeartbeatReply) {
+			defer callScope.Close()
 			d.fallback = d.fallback.merge(d.checkReply(reply))
 			d.endPath()
 		})
@@ -203,11 +216,15 @@ func (d *delivery) listUnreached() (unreached []schema.MemberID) {
 	return unreached
 }
 
-func (d *delivery) checkReply(reply *protocol.HeartbeatReply) Tally {
-	if reply == nil || d.scope.Err() != nil {
+func (d *delivery) checkReply(reply *protocol.HeartbeatReply) (tally Tally) {
+	if reply == nil {
 		return Tally{}
 	}
-	return d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), 0, reply.Acks)
+	if d.scope.Err() == nil {
+		tally = d.Signer.CheckAcks(d.Round, d.Scheduler.Now(), 0, reply.Acks)
+	}
+	d.redated |= d.Signer.checkLateAcks(d.Round, d.Scheduler.Now(), reply.Acks)
+	return tally
 }
 
 // isDeliveredWithoutFallback reports whether the first two paths have sufficed.
@@ -275,7 +292,7 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 		column.Rows = append(column.Rows, d.Call.Rows[row].Row)
 	}
 	member := &d.membership.Members[position]
-	answerScope := d.newAnswerScope(scope, member.ID)
+	answerScope := d.newAnswerScope(scope, answerSource{member: member.ID, isDatagram: true})
 	d.Cluster.SendDatagram(answerScope, member.Address, wire.Marshal(&column), func(payload []byte) {
 		defer answerScope.Close()
 		var answer ColumnAcks
@@ -299,16 +316,25 @@ func (d *delivery) sendDatagram(scope *sched.Scope, position int) {
 	})
 }
 
-// newAnswerScope returns the time in which the answer to a datagram is accepted. After a failed round, that outlasts
-// pathScope for one datagram to each member: no row counts without the member's clock, however late an overloaded one answers.
-func (d *delivery) newAnswerScope(pathScope *sched.Scope, member schema.MemberID) *sched.Scope {
-	if d.failureCount == 0 || slices.Contains(d.awaited, member) {
+// newForwarderScope returns the time in which the reply on the first path is accepted. A relay answers in time however
+// late the members are, and a longer call would only be hedged to more relays.
+func (d *delivery) newForwarderScope() *sched.Scope {
+	if d.Cluster.HasRelays() {
+		return d.scope.NewChild()
+	}
+	return d.newAnswerScope(d.scope, answerSource{})
+}
+
+// newAnswerScope returns the time in which an answer from source is accepted. After a failed round, that outlasts
+// pathScope for one message to each source: no row counts without the member's clock, however late an overloaded one answers.
+func (d *delivery) newAnswerScope(pathScope *sched.Scope, source answerSource) *sched.Scope {
+	if d.failureCount == 0 || slices.Contains(d.awaited, source) {
 		return pathScope.NewChild()
 	}
 	scope := d.Sender.scope.WithTimeout(d.createdAt + maxRoundDuration - d.Scheduler.Now())
-	d.awaited = append(d.awaited, member)
+	d.awaited = append(d.awaited, source)
 	scope.OnCancel(func() {
-		d.awaited = slices.DeleteFunc(d.awaited, func(id schema.MemberID) bool { return id == member })
+		d.awaited = slices.DeleteFunc(d.awaited, func(other answerSource) bool { return other == source })
 	})
 	return scope
 }
@@ -322,7 +348,9 @@ func (d *delivery) finishRound() {
 	result := d.GetResult(tally)
 	d.wasAcknowledged, d.roundCount = tally.answered != 0, d.roundCount+1
 	d.recordFallbackResult()
-	if d.isRedating = result.IsRedated && !d.isRedating; d.isRedating {
+	d.Signer.endRound(d.Round, d.Scheduler.Now(), tally)
+	isRedatedByLateAcks := !result.IsDelivered && bits.OnesCount64(uint64(d.redated)) > d.membership.MaxFaulty()
+	if d.isRedating = (result.IsRedated || isRedatedByLateAcks) && !d.isRedating; d.isRedating {
 		d.Sender.scope.After(0, d.startRound)
 		return
 	}

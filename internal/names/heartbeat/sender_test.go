@@ -35,8 +35,10 @@ type fakeCluster struct {
 
 	// relayDelay is the time after which a forwarder answers.
 	relayDelay time.Duration
-	// columnDelay, unless 0, is the time after which all members record a forwarded round, without a reply to the host.
-	columnDelay time.Duration
+	// withholdsAcks makes relay return no late acknowledgement. With lacksRelays a member then replies after relayDelay.
+	withholdsAcks, lacksRelays bool
+	// relay, unless nil, takes the first path in place of selectRelayed.
+	relay *Forwarder
 	// memberDelay is the time for which a datagram waits at its member.
 	memberDelay time.Duration
 	// loopDelay is added to each timer and each message of the host.
@@ -79,7 +81,7 @@ func (c *fakeCluster) After(delay time.Duration, callback func()) {
 
 func (c *fakeCluster) GetHostKey() ed25519.PrivateKey    { return c.hostKey }
 func (c *fakeCluster) GetMembership() *schema.Membership { return &c.membership }
-func (*fakeCluster) HasRelays() bool                     { return true }
+func (c *fakeCluster) HasRelays() bool                   { return !c.lacksRelays }
 
 func (c *fakeCluster) recordRow(member schema.MemberID, row *protocol.HeartbeatRow) protocol.HeartbeatAck {
 	if c.isMarked || slices.Contains(slices.Concat(c.stopped, c.unaware), member) || !c.keys[member].VerifyRow(row) {
@@ -115,14 +117,11 @@ func (c *fakeCluster) forward(scope *sched.Scope, call *protocol.Heartbeat, memb
 
 func (c *fakeCluster) ForwardHeartbeat(scope *sched.Scope, call *protocol.Heartbeat, _ int, done func(*protocol.HeartbeatReply)) func() {
 	c.roundCount++
-	if c.columnDelay > 0 {
-		c.After(c.columnDelay, func() {
-			for _, row := range call.Rows {
-				c.recordRow(row.Member, &row.Row)
-			}
-		})
+	if c.relay != nil {
+		c.callRelay(scope, call, done)
+	} else {
+		c.forward(scope, call, c.selectRelayed(), done)
 	}
-	c.forward(scope, call, c.selectRelayed(), done)
 	return func() { c.demotionCount++ }
 }
 
@@ -415,22 +414,6 @@ func TestOutageHalvesTheDatagramsAndEndsThemWithItsEnd(t *testing.T) {
 		c.datagramTargets = nil
 		if c.requireHeard(t, Interval+time.Second); len(c.datagramTargets) > 0 {
 			t.Errorf("the host has sent %d datagrams after the outage, expected none", len(c.datagramTargets))
-		}
-	}
-}
-
-// Overloaded members record each column after its forwarder has given up, and drop datagrams. A host then cannot learn the
-// clocks of members that have restarted, so none of its rows counts. See journal/backlog-amplification.md.
-func TestKnownBugLateMembersNeverCountAHostAfterTheirRestart(t *testing.T) {
-	c := startSender(0)
-	c.selectRelayed, c.withoutDatagrams = func() []schema.MemberID { return []schema.MemberID{} }, allMembers
-	c.columnDelay, c.relayDelay = 3*time.Second, 3*time.Second
-	c.requireHeard(t, Timeout)
-	c.restartMembers()
-	c.RunFor(5 * time.Minute)
-	for _, id := range allMembers {
-		if silence := c.Now() - c.heardAt[id]; silence < Timeout {
-			t.Errorf("member %d has heard the host %v ago: the bug is fixed, so make this an ordinary test", id, silence)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -20,6 +21,8 @@ type Signer struct {
 	hostKey ed25519.PrivateKey
 	deriver *KeyDeriver
 	members map[schema.MemberID]*memberState
+	// incompleteRounds holds the ended rounds that a member may still acknowledge.
+	incompleteRounds []*Round
 }
 
 // A memberState is what a Signer knows about one member.
@@ -31,6 +34,13 @@ type memberState struct {
 	// Unless ackedKey is nil, the member's clock was at most clock at the time sampledAt.
 	clock     Clock
 	sampledAt time.Duration
+	// updatedAt is the time at which that estimate was set.
+	updatedAt time.Duration
+}
+
+// setClock takes clock from the acknowledgement of a row of round. However late that is, it postdates no row by over MaxAckDelay.
+func (m *memberState) setClock(round *Round, now time.Duration, clock Clock) {
+	m.clock, m.sampledAt, m.updatedAt = clock, max(round.createdAt, now-MaxAckDelay), now
 }
 
 // NewSigner returns a Signer that knows no member's clock.
@@ -60,6 +70,7 @@ type rowSource struct {
 func (s *Signer) CreateRound(now time.Duration, hostKey ed25519.PrivateKey, membership *schema.Membership, process Process) *Round {
 	if !hostKey.Equal(s.hostKey) {
 		s.hostKey, s.deriver, s.members = hostKey, NewKeyDeriver(s.genesis, hostKey), map[schema.MemberID]*memberState{}
+		s.incompleteRounds = nil
 	}
 	s.updateMembers(membership)
 	count, selector := len(membership.Members), process.ComputeSelector(schema.PublicKeyOf(hostKey))
@@ -150,16 +161,63 @@ func (s *Signer) CheckAcks(round *Round, now time.Duration, firstRow int, acks [
 			continue
 		}
 		tally.answered |= 1 << source.memberPosition
-		// A host whose clock has stood still, as in a suspended machine, dates its row too early.
-		age, isCurrent := GetAge(&row.Row, clock)
-		isCounted := isCurrent && age <= now-round.createdAt+maxClockError
+		isCounted := round.isDatedCorrectly(&row.Row, now, clock)
 		if isCounted {
 			tally.counted |= 1 << source.memberPosition
 		}
-		// A late sample must not postdate rows by over MaxAckDelay. It may predate them instead, so it replaces no estimate that works.
+		// A late sample may predate rows, so it replaces no estimate that works.
 		if state.ackedKey = source.key; !isCounted || now-round.createdAt <= MaxAckDelay {
-			state.clock, state.sampledAt = clock, max(round.createdAt, now-MaxAckDelay)
+			state.setClock(round, now, clock)
 		}
 	}
 	return tally
+}
+
+// isDatedCorrectly reports whether a member that has acknowledged row at clock has counted it from the creation of r or later.
+func (r *Round) isDatedCorrectly(row *protocol.HeartbeatRow, now time.Duration, clock Clock) bool {
+	// A host whose clock has stood still, as in a suspended machine, dates its row too early.
+	age, isCurrent := GetAge(row, clock)
+	return isCurrent && age <= now-r.createdAt+maxClockError
+}
+
+// endRound keeps round for checkLateAcks, unless tally has every member.
+func (s *Signer) endRound(round *Round, now time.Duration, tally Tally) {
+	if bits.OnesCount64(uint64(tally.answered)) < len(round.membership.Members) {
+		s.incompleteRounds = append(s.incompleteRounds, round)
+	}
+	s.incompleteRounds = slices.DeleteFunc(s.incompleteRounds, func(r *Round) bool { return now-r.createdAt > MaxLateAckDelay })
+}
+
+// checkLateAcks takes the untrusted reply to round, and uses the acknowledgements of earlier rounds in it to correct estimates
+// of clocks. They deliver no round. It returns the members whose estimates have changed.
+func (s *Signer) checkLateAcks(round *Round, now time.Duration, acks []protocol.HeartbeatAck) (redated memberSet) {
+	for position := range min(len(acks), len(round.rows)) {
+		if acks[position] != (protocol.HeartbeatAck{}) && s.checkLateAck(round.Call.Rows[position].Member, now, &acks[position]) {
+			redated |= 1 << round.rows[position].memberPosition
+		}
+	}
+	return redated
+}
+
+// checkLateAck replaces the estimate of the clock of member only if ack shows that a row with that same estimate had a wrong date.
+// So a withheld acknowledgement can neither spoil an estimate that works nor restore the clock from before a restart.
+func (s *Signer) checkLateAck(member schema.MemberID, now time.Duration, ack *protocol.HeartbeatAck) (isRedated bool) {
+	state := s.members[member]
+	for _, round := range s.incompleteRounds {
+		if state == nil || round.createdAt < state.updatedAt || now-round.createdAt > MaxLateAckDelay {
+			continue
+		}
+		for position, source := range round.rows {
+			row := &round.Call.Rows[position]
+			if row.Member != member {
+				continue
+			}
+			if clock, isValid := source.key.verifyAck(&row.Row, ack); isValid && !round.isDatedCorrectly(&row.Row, now, clock) {
+				state.ackedKey = source.key
+				state.setClock(round, now, clock)
+				return true
+			}
+		}
+	}
+	return false
 }

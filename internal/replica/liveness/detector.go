@@ -81,7 +81,10 @@ func Start(config Config) *Detector {
 
 // ForwardHeartbeat delivers the rows of a client with account, and either calls reply once or returns a refusal.
 func (d *Detector) ForwardHeartbeat(account string, call *protocol.Heartbeat, reply func(protocol.Message)) *schema.Refusal {
-	return d.forwarder.Forward(account, d.config.GetView().Membership(), call, func(acks *protocol.HeartbeatReply) { reply(acks) })
+	return d.forwarder.Forward(account, d.config.GetView().Membership(), call, func(acks *protocol.HeartbeatReply) {
+		d.forwarder.AddLateAcks(call, acks)
+		reply(acks)
+	})
 }
 
 func (d *Detector) sendColumn(to schema.MemberID, column *heartbeat.Column) {

@@ -51,9 +51,22 @@ func (p *process) openSession(clientKey schema.PublicKey, send func([]byte)) ser
 	return serverSession{schema.PublicKeyOf(p.directory.SigningKey), func(frame protocol.Frame) {
 		for _, call := range replies.UnpackCalls(frame) {
 			p.replica.cluster.observeClientCall(clientKey, call.Message)
-			session.Handle(call)
+			if delay := p.replica.cluster.HeartbeatDelay; delay > 0 && isHeartbeatCall(call.Message) {
+				p.After(delay, func() { session.Handle(call) })
+			} else {
+				session.Handle(call)
+			}
 		}
 	}, session.Close}
+}
+
+func isHeartbeatCall(call protocol.Message) bool {
+	switch call.(type) {
+	case *protocol.Heartbeat, *protocol.HeartbeatColumn:
+		return true
+	default:
+		return false
+	}
 }
 
 // A clientConnection is an ordered stream between a Client and one server. It implements peers.Socket.

@@ -102,6 +102,31 @@ func TestAllRelaysAndTwoLiarsNeitherRemoveALiveHostNorKeepADeadOne(t *testing.T)
 	}
 }
 
+// Members abstain while they hear nobody, so the mark of the dead host shows that they count the rows of the others.
+func TestOverloadedMembersMarkOnlyTheDeadHostAfterTheirRestart(t *testing.T) {
+	t.Parallel()
+	for _, hasRelays := range []bool{true, false} {
+		for _, delay := range []time.Duration{time.Second, 3 * time.Second} {
+			t.Run(fmt.Sprint("relays ", hasRelays, " delay ", delay), func(t *testing.T) {
+				var cluster *Cluster
+				var agents []*Agent
+				if hasRelays {
+					cluster, agents = bootAgentsBehindRelays(t)
+				} else {
+					cluster, agents = bootAgents(t, schema.LatestStateVersion, 3)
+				}
+				cluster.DropsDatagrams, cluster.HeartbeatDelay = true, delay
+				crashAll(cluster.Replicas...)
+				startAll(cluster.Replicas...)
+				require(t, cluster.RunFor(time.Minute))
+				agents[0].IsCutOff = true
+				waitForMembers(t, cluster, withdrawalTimeout, agents[1:]...)
+				requireNeverMarked(t, cluster, agents[1:]...)
+			})
+		}
+	}
+}
+
 func TestHostsLeaveARelayThatWithholdsTheirRows(t *testing.T) {
 	for _, behaviour := range []string{"withhold-rows", "drop-heartbeats"} {
 		t.Run(behaviour, func(t *testing.T) {

@@ -38,6 +38,8 @@ type Cluster struct {
 	OnClientCall func(key schema.PublicKey, call protocol.Message)
 	// OnFallbackConnection, unless nil, follows each handshake of a replica with a host that has relays.
 	OnFallbackConnection func()
+	// HeartbeatDelay is the time for which the heartbeats and columns of clients wait at each replica, as in an overload.
+	HeartbeatDelay time.Duration
 	// DropsDatagrams makes the network lose all UDP traffic.
 	DropsDatagrams bool
 	// HasBadlySignedRequests clears liar.Plan.HasMalformedRequests in later calls of Lie.
