@@ -143,7 +143,7 @@ These limits remain:
 
 ## The exemption of `loss-behind-lying-relays`
 
-That chaos scenario lets every call behind relays fail. Without the exemption, six of seven runs passed, on the seeds 1 to 6. The first run of seed 1 never completed its recovery, so nothing was checked, and the exemption remains.
+That chaos scenario let every call behind relays fail. Its calls now have the same bounds as those without relays. At first, six of seven runs passed, on the seeds 1 to 6. The first run of seed 1 never completed its recovery, so nothing was checked.
 
 The relays had no part in that. The scenario kills the replicas one at a time while the admins revoke, and two replicas had stored a revocation that a third had not. On that run's data `septet recover` rightly asks for
-`--control-from`, which the scenario's operator did not pass then, and does now.
+`--control-from`, which the scenario's operator did not pass then, and does now. After that change the seeds 1 to 5 passed.

@@ -178,17 +178,13 @@ func (e *episode) runFullOutage(ctx context.Context) error {
 	})
 }
 
-// runLossBehindLyingRelays lets the relays replay the dropped branch during and after a recovery. Their hosts' calls may fail, but get no wrong result.
+// runLossBehindLyingRelays lets the relays replay the dropped branch during and after a recovery.
 func (e *episode) runLossBehindLyingRelays(ctx context.Context) (err error) {
 	// The recovery repairs the faults of its own episode.
-	lies, start := newEpisode(e.runner, e.random, ""), history.Now()
+	lies := newEpisode(e.runner, e.random, "")
 	err = errors.Join(lies.injectRelayLies([]string{"replay-replies", "replay-calls", "freeze-revocations"}), e.runRecoveryWithLoss(ctx), sleep(ctx, maxFaultTime), lies.repairFaults(0))
 	for _, a := range e.agents {
 		err = errors.Join(err, a.waitUntilReady(ctx))
 	}
-	err = errors.Join(err, sleep(ctx, reconnectTime))
-	for _, name := range relayedNames {
-		e.appendInterval(&history.Event{Kind: history.KindDegraded, Recorder: name, Start: start, Text: "lying relays prolong an outage"})
-	}
-	return err
+	return errors.Join(err, sleep(ctx, reconnectTime))
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,9 +24,6 @@ const (
 
 // agentNames are the hosts that run `septet agent`. The last calls the replicas, and the others the relays.
 var agentNames = []string{"agent1", "agent2", "agent3"}
-
-// relayedNames are the recorders behind the relays.
-var relayedNames = slices.Concat(relayClientNames, agentNames[:len(agentNames)-1])
 
 // An instance is what a workload asks its agent for.
 type instance struct {
