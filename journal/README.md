@@ -26,6 +26,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Distant regions: a load is a rate, not a count](distant-regions.md)
 - [The tail at peak churn, with two faulty replicas](latency-at-peak-churn.md)
 - [Shortening the replacement of two faulty leaders](view-change-latency.md)
+- [Two delays that no view change explains](latency-without-a-view-change.md)
 - [Sharing connections before a key is proved](connection-isolation.md)
 - [Replicas before clients](client-priority.md)
 - [Evidence files](evidence-format.md)

@@ -1,5 +1,7 @@
 # Where the time goes in the large fleet
 
+[speed-at-full-size.md](speed-at-full-size.md) has the later table, without polling of idle cores.
+
 ## Questions
 
 One machine is saturated by the full size, so its shares of time say nothing about a fleet. [The last runs on separate machines](large-fleet-on-separate-machines.md) left these open:

@@ -408,6 +408,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A Service omitted ready pods](endpoints/kubernetes-service-omits-pods.md)
 - [Losing a machine with the leader and an API server withdrew every pod](endpoints/kubernetes-silent-api-server.md)
 - [A new Kubernetes leader withdrew ready pods, and registered an unready one](endpoints/kubernetes-successor-with-outdated-watch.md)
+- [Overloaded members marked live hosts after a restart](endpoints/late-members-mark-live-hosts.md)
 - [Liars delay a mark with an expiring vote or a replayed nonce](endpoints/liars-spoil-polls.md)
 - [`septet run` replaced an endpoint that preceded its first entry](endpoints/listed-claim-replaces-endpoint.md)
 - [A call with an unknown outcome cancelled the repair of a lost release](endpoints/listed-unknown-call-keeps-lost-release.md)

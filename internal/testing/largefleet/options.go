@@ -153,7 +153,7 @@ func definePhases(instanceCount int) map[string]phase {
 	return map[string]phase{
 		"churn": churn, "revocation": revocation, "region-loss": regionLoss, "replica-restart": rejoin, "disk-loss": emptyRejoin, "power-loss": powerLoss,
 		"steady":       {Duration: 20 * time.Second, RenewalRate: 270, Targets: [2]target{{"H2", 85 * time.Millisecond}, {"H2", 150 * time.Millisecond}}},
-		"burst":        {Kind: burstPhase, Targets: [2]target{1: {"H8", 30 * time.Second}}},
+		"burst":        {Kind: burstPhase, Targets: [2]target{1: {"H8", 18 * time.Second}}},
 		"cold-restart": {Kind: restartPhase, Targets: [2]target{{"H9", 35 * time.Second}}},
 		"overload":     {Kind: overloadPhase, Duration: 20 * time.Second},
 	}
