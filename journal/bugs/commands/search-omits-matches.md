@@ -1,7 +1,7 @@
 # `log search`, `host report` and the status page omitted matches
 
 **Found by** an independent tester. Scripts: `tools5-search-lags-running-auditor`, `tools5-search-misses-certificates`,
-`user-search-namespace-pattern`, `operator-report-misses-move-revocation`.
+`user-search-namespace-pattern`, `operator-report-misses-move-revocation`, and the note `user-status-search-address-omits-entries`.
 
 **How it showed.** A search missed the last minute of a running auditor, `*.prod`, a certified IP address and a replica's serial number. The report
 showed a certificate that a move had revoked as not revoked. The status page listed no entries for an address.
