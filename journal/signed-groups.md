@@ -64,16 +64,19 @@ The first issuance, which the generator's window bounds, took 26.3, 19.3 and 17.
 - **A relay avoided a correct replica for 30 to 45 s** if a late copy won against that replica's backlog. One simulated burst on healthy replicas had 13 such demotions. A datacenter's relays then chose different replicas, and each certificate was signed 4.5 times in place of 3.
   A replica that has served any request meanwhile is now avoided for 2 to 3 s. Its requests still move at once. A liar that serves a few therefore gets up to 512 of a loaded relay's requests again sooner.
 
-## The leader does not look for bundled requests in the log
+## Skipping the lookup of bundled requests, which was undone
 
 It looked for each one, to drop replays. That was 1.8 s of its 30.5 s above, and 0.5 s of it on the loop. The origin has done the same a moment earlier, and the leader's cache of verified requests knows the copies that it has proposed since.
-So a leader that has sealed the last slot now looks only for a request that it knows, and for those of a Forward or of [its own bundle](bugs/consensus/leader-repeats-its-own-bundle.md).
+So in 4057c20e a leader that had sealed the last slot looked only for a request that it knows, and for those of a Forward or of [its own bundle](bugs/consensus/leader-repeats-its-own-bundle.md).
 
 Nothing depends on that lookup for safety. Execution adds no entry for a logged request, and charges it to its sender. A faulty member could already make the leader propose requests that are refused, within the same allowance,
 so it gains no work and cannot depose the leader (`TestReplayedBundlesAddNoEntryAndDeposeNoLeader`).
 
-I undid this in 95502bcf, expecting the state's filter of recent requests to make the lookup free. The next profile had 0.8 to 1.0 s of lookups among the loop's 5.6 to 6.6 s, so it is back.
+I undid this in 95502bcf, expecting the state's filter of recent requests to make the lookup free. The next profile had 0.8 to 1.0 s of lookups among the loop's 5.6 to 6.6 s, so it came back.
 The filter answers only for a request that names a recent log size, and a sparse host's last head is probably older.
+
+It is now undone for good. b31cca4c lets the filter reach back that far. The skip had also caused a bug, and its test had to allow one wasted request for each replay, where it again allows none.
+The runs at full size from e47f07ec on had the skip, and the lookup's cost with the longer filter is not measured.
 
 ## The hosts of a slow relay
 

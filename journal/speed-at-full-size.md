@@ -35,7 +35,7 @@ The gain of each change is in [sparse-host-cost.md](sparse-host-cost.md), [signe
 
 ## Against 717bba9d
 
-The two alternated on one set of machines, the base first. The liars ran e47f07ec, and the rest ce4f26b9. The last column is one later run. Latencies are in ms.
+The two alternated on one set of machines, the base first. The liars ran e47f07ec, and the rest ce4f26b9. The last column is one later run. All three commits [skipped a lookup](signed-groups.md#skipping-the-lookup-of-bundled-requests-which-was-undone) that the leader now makes again. Latencies are in ms.
 
 | | 717bba9d | With the changes | ff8dca4e | Target |
 |---|---|---|---|---|

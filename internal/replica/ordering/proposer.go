@@ -211,37 +211,26 @@ func (p *Proposer) ForwardRequests(requests []*Request, isUrgent, mayBundle bool
 
 // ReceiveForward pools requests even if this replica does not lead yet: the sender may be ahead.
 func (p *Proposer) ReceiveForward(from schema.MemberID, forward *peermsg.Forward) {
-	p.receiveRequests(from, schema.Hash{}, forward.Requests, func(r *Request, _ bool) bool {
+	p.receiveRequests(from, schema.Hash{}, forward.Requests, func(r *Request) bool {
 		return !p.Executor.refusals.mayBeRefusedAfter(r, forward.Slot) && p.addToPool(from, r, forward.Urgent)
 	})
 }
 
 // ReceiveBundle is ReceiveForward for the requests of the bundle with digest. A bundle names no slot, so a
 // request that has been refused before needs a Forward.
-//
-// The origin has just looked for the requests in its log, and the cache holds those that this leader has proposed since. So
-// only a known request is looked up again. A replay that passes is charged to the origin at its execution, as a refusal is.
-// This leader's own bundle has no sender to charge, and a faulty member can have its requests executed while it waits.
 func (p *Proposer) ReceiveBundle(from schema.MemberID, digest schema.Hash, requests [][]byte) {
-	p.receiveRequests(from, digest, requests, func(r *Request, isFirstCopy bool) bool {
-		self := p.Peers.GetSelf()
-		skipsLookup := isFirstCopy && from != self && p.Executor.GetView().Seal().Proposer == self
-		return !p.Executor.refusals.isRefusedAfter(r, 0) && (skipsLookup || !p.Executor.IsLogged(r)) && p.addUnloggedToPool(from, r, false)
+	p.receiveRequests(from, digest, requests, func(r *Request) bool {
+		return !p.Executor.refusals.isRefusedAfter(r, 0) && p.addToPool(from, r, false)
 	})
 }
 
 // addToPool reports whether the pool has taken a verified request.
 func (p *Proposer) addToPool(sender schema.MemberID, r *Request, isUrgent bool) bool {
-	// Every member forwards a watched request, and some copies arrive after it has executed.
-	return !p.Executor.IsLogged(r) && p.addUnloggedToPool(sender, r, isUrgent)
-}
-
-// addUnloggedToPool is addToPool without the lookup in the log.
-func (p *Proposer) addUnloggedToPool(sender schema.MemberID, r *Request, isUrgent bool) bool {
 	if p.Executor.GetView().IsCostly(&r.Verified) && !p.waste.AdmitCostly(p.Scheduler.Now(), sender) {
 		return false
 	}
-	isAdded := p.pool.Add(sender, r.Digest, r.Encoded, r.getLimited(), isUrgent)
+	// Every member forwards a watched request, and some copies arrive after it has executed.
+	isAdded := !p.Executor.IsLogged(r) && p.pool.Add(sender, r.Digest, r.Encoded, r.getLimited(), isUrgent)
 	if isAdded && p.Executor.isValidRenewal(r) {
 		p.nextProposal = 0
 	}

@@ -20,7 +20,7 @@ var errInvalidRequest = errors.New("a forwarded or proposed request is malformed
 // receiveRequests verifies what a peer forwards or has watched, and passes it to accept. The peer is
 // charged for each request that cost a check and that accept then had no use for. BundleDigest
 // is zero unless encodings are a bundle.
-func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Hash, encodings [][]byte, accept func(r *Request, isFirstCopy bool) bool) {
+func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Hash, encodings [][]byte, accept func(*Request) bool) {
 	if !p.Executor.verifier.hasCapacity(from) {
 		return
 	}
@@ -34,7 +34,7 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 			if bundleDigest != (schema.Hash{}) {
 				known.location = location
 			}
-			accept(known, false)
+			accept(known)
 		} else {
 			unverified = append(unverified, &Request{Encoded: slices.Clone(encoded), Digest: digest, location: location})
 		}
@@ -42,7 +42,7 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 	p.verifyReceived(from, unverified, func(r *Request) {
 		isFirstCopy := p.Executor.findVerified(r.Digest) == nil
 		p.Executor.cache.addRequest(r)
-		isUsed := accept(r, isFirstCopy)
+		isUsed := accept(r)
 		if isFirstCopy && !isUsed {
 			p.waste.ChargeSender(p.Scheduler.Now(), from, len(r.Encoded))
 		}

@@ -59,7 +59,7 @@ func (p *Proposer) IsResendDue(sentAt time.Duration) bool {
 // ReceiveWatch verifies, forwards and times another member's requests.
 func (p *Proposer) ReceiveWatch(from schema.MemberID, message *peermsg.Watch) {
 	if p.Consensus.core != nil {
-		p.receiveRequests(from, schema.Hash{}, message.Requests, func(r *Request, _ bool) bool { return p.watchRequest(from, message.Slot, r) })
+		p.receiveRequests(from, schema.Hash{}, message.Requests, func(r *Request) bool { return p.watchRequest(from, message.Slot, r) })
 	}
 }
 

@@ -112,7 +112,6 @@ func TestMemberThatHasLostABundleFetchesTheBatch(t *testing.T) {
 	}
 }
 
-// The leader does not look for the first copy of a bundled request in the log.
 func TestReplayedBundlesAddNoEntryAndDeposeNoLeader(t *testing.T) {
 	cluster, workload := bootCluster(t)
 	leader, liar := cluster.Replicas[0], cluster.Replicas[3]
@@ -138,9 +137,9 @@ func TestReplayedBundlesAddNoEntryAndDeposeNoLeader(t *testing.T) {
 		require(t, cluster.RunFor(20*time.Millisecond))
 	}
 	wastedCount, addedCount := int(leader.Node.Stats().WastedRequests-earlierWaste), len(cluster.Entries())-entryCount
-	if view := cluster.Replicas[1].Node.Status().View; view != status.View || wastedCount == 0 || wastedCount > len(logged) || addedCount >= len(logged)/2 {
-		t.Errorf("view %d follows %d, with %d wasted requests and %d entries, expected the same view, 1 to %d wasted requests and only seals",
-			view, status.View, wastedCount, addedCount, len(logged))
+	if view := cluster.Replicas[1].Node.Status().View; view != status.View || wastedCount > 0 || addedCount >= len(logged)/2 {
+		t.Errorf("view %d follows %d, with %d wasted requests and %d entries, expected the same view, no wasted request and only seals",
+			view, status.View, wastedCount, addedCount)
 	}
 }
 

@@ -7,7 +7,7 @@ No sender paid for them, and the members count them against the leader's allowan
 
 **Cause.** The leader did not look for the requests of its own bundle in the log, since it had done so at their admission. But the bundle waits over a round trip for acknowledgements, and the liar's copies executed meanwhile.
 
-**Fix.** The leader looks for them. It still skips the first copies in a peer's bundle, which that peer pays for.
+**Fix.** The leader looks for them. The skip for a peer's bundle [was then undone too](../../signed-groups.md#skipping-the-lookup-of-bundled-requests-which-was-undone).
 
 **Cost.** The lookups for a seventh of a burst's requests.
 
