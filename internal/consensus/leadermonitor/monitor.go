@@ -81,7 +81,7 @@ type Conditions struct {
 
 // A Monitor times the leaders for one member. The zero value is ready to use.
 type Monitor struct {
-	now, roundTrip             time.Duration
+	now                        time.Duration
 	proposalDeadline, deadline time.Duration
 	// ownProposalDeadline is proposalDeadline for the result of measureQueue.
 	ownProposalDeadline time.Duration
@@ -102,8 +102,12 @@ type Monitor struct {
 	enteredAt      time.Duration
 	inheritsBudget bool
 
-	viewChangeCount, maxFaulty int
-	backoffDecayAt             time.Duration
+	viewChangeCount int
+	backoffDecayAt  time.Duration
+
+	// conditions is the argument of the last Tick, and lateSince the start of the current period of lateness.
+	conditions Conditions
+	lateSince  time.Duration
 
 	complaintReason string
 	complaintEnd    time.Duration
@@ -119,7 +123,7 @@ type decision struct {
 // Tick updates the deadline and the lateness. Call it every TickInterval, also during a view change.
 func (m *Monitor) Tick(c Conditions) {
 	elapsed := c.Now - m.now
-	m.now, m.roundTrip, m.maxFaulty = c.Now, c.RoundTrip, c.MaxFaulty
+	m.now, m.conditions = c.Now, c
 	if elapsed > maxStepDuration {
 		m.RestartTimers(c.Now)
 		elapsed = 0
@@ -140,6 +144,7 @@ func (m *Monitor) Tick(c Conditions) {
 		return
 	}
 	if c.IsCatchingUp || !m.isLeaderLate(c) {
+		m.lateSince = c.Now
 		m.lateness = max(0, m.lateness-float64(elapsed)/float64(budgetRefillTime))
 		return
 	}
@@ -247,14 +252,14 @@ func (m *Monitor) RestartTimers(start time.Duration) {
 // share one budget, and each later one gets its own. View 0 starts an epoch, which discards the slots that
 // were decided behind its boundary.
 func (m *Monitor) EnterView(now time.Duration, view uint64) {
-	m.RestartTimers(now + m.roundTrip/2) // by then the other members have entered it
+	m.RestartTimers(now + m.conditions.RoundTrip/2) // by then the other members have entered it
 	m.complaintEnd, m.isTimedFromEntry = 0, true
 	if view == 0 {
 		m.uncommitted = nil
 	} else {
 		m.viewChangeCount, m.backoffDecayAt = m.viewChangeCount+1, now+backoffDecayTime
 	}
-	m.enteredAt, m.inheritsBudget = now, view != 0 && m.viewChangeCount < m.maxFaulty
+	m.enteredAt, m.inheritsBudget = now, view != 0 && m.viewChangeCount < m.conditions.MaxFaulty
 	if !m.inheritsBudget {
 		m.lateness = 0
 	}

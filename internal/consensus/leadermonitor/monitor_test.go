@@ -308,3 +308,13 @@ func TestExecutionOfWasteExcusesNoLaterDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestLogValueExplainsAComplaint(t *testing.T) {
+	m := newMember()
+	m.runRequest(200 * millisecond)
+	const expected = "[undecided=200ms deadline=85ms unproposed=0s proposal_deadline=55ms late=120ms budget=55ms used_budget_percent=100 " +
+		"round_trip=30ms slowest_step=0s queued_requests=0 sends_bundles=false]"
+	if figures := m.LogValue().String(); figures != expected {
+		t.Errorf("the figures are %s, expected %s", figures, expected)
+	}
+}

@@ -113,7 +113,8 @@ func (c *Core) monitorLeader() bool {
 	}
 	c.reduceBackoff()
 
-	shouldComplain := c.shouldComplain()
+	reason := c.findComplaintReason()
+	shouldComplain := reason != ""
 	if shouldComplain == c.self.complaint.isCountable() {
 		return false
 	}
@@ -121,6 +122,9 @@ func (c *Core) monitorLeader() bool {
 	if shouldComplain {
 		c.self.complaint = ballot{c.signComplaint(c.view.number), ballotValid}
 		c.complainInAdvance()
+		if !m.isSuspected {
+			c.ready.Complaints = append(c.ready.Complaints, Complaint{c.Leader(), reason, m.timeout})
+		}
 	}
 	return true
 }
@@ -148,23 +152,33 @@ func (c *Core) hasMissedStatus(p *peer) bool {
 
 func (c *Core) isSkippedView() bool { return c.view.number < c.config.FirstView }
 
-func (c *Core) shouldComplain() bool {
+// findComplaintReason returns why this member complains about the leader, or "" if it does not.
+func (c *Core) findComplaintReason() string {
 	m, leader := &c.monitor, c.getLeader(c.view.number)
-	if leader == c.self && c.clock-m.connectedAt >= m.timeout {
-		return true // the backups may still hear this leader
+	switch {
+	case leader == c.self && c.clock-m.connectedAt >= m.timeout: // The backups may still hear this leader.
+		return "it hears no quorum"
+	case c.IsIsolated():
+		return ""
+	case m.viewChangeCount >= len(c.peers) && c.clock-m.enteredAt < c.config.Timeout:
+		return "" // Every member has been skipped, so do not rotate at network speed.
+	case m.isSuspected:
+		return "the replica suspects it"
+	case leader.hasEquivocated:
+		return "it has equivocated"
+	case c.isSkippedView():
+		return "the previous epoch has replaced it"
+	case leader != c.self && leader.complaint.isInView(c.view.number): // Only it can see that its disk hangs or that it receives nothing.
+		return "it has resigned"
+	case c.isSilent(leader):
+		return "it is disconnected or silent"
+	case !c.view.isActive && m.viewChangeCount <= c.maxFaulty && c.hasMissedStatus(leader):
+		// A successor that failed together with the leader has missed a Status by now. No pipeline is lost by skipping it.
+		return "it has missed a status message during the view change"
+	case c.clock-m.progressAt >= 2*m.timeout:
+		return "a slot or the view change has taken twice the timeout"
 	}
-	if c.IsIsolated() {
-		return false
-	}
-	if m.viewChangeCount >= len(c.peers) && c.clock-m.enteredAt < c.config.Timeout {
-		return false // every member has been skipped, so do not rotate at network speed
-	}
-	// Only the leader itself can see that its disk hangs or that it receives nothing.
-	hasResigned := leader != c.self && leader.complaint.isInView(c.view.number)
-	isStalled := c.clock-m.progressAt >= 2*m.timeout
-	// A successor that failed together with the leader has missed a Status by now. No pipeline is lost by skipping it.
-	isAbsent := !c.view.isActive && m.viewChangeCount <= c.maxFaulty && c.hasMissedStatus(leader)
-	return m.isSuspected || isAbsent || c.isSkippedView() || hasResigned || isStalled || leader.hasEquivocated || c.isSilent(leader)
+	return ""
 }
 
 // restartMonitor runs when a view ends. Up to f leaders in a row may be faulty, so only further

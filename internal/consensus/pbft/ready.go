@@ -1,6 +1,10 @@
 package pbft
 
-import "github.com/lomafreight/septet/schema"
+import (
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
 
 // Ready is the Core's output. The replica may handle its fields in any order and must not modify
 // their byte slices. Messages never depend on Records of the same Ready, so they can be sent at once.
@@ -21,6 +25,15 @@ type Ready struct {
 	Checkpoint *Checkpoint
 	// Equivocations holds at most one entry per member over the life of the Core.
 	Equivocations []Equivocation
+	// Complaints lists the complaints that the Core has started without a call of Complain. It is only for the log.
+	Complaints []Complaint
+}
+
+// A Complaint says why this member has started to complain about Leader, and what its Timeout was after backoff.
+type Complaint struct {
+	Leader  schema.MemberID
+	Reason  string
+	Timeout time.Duration
 }
 
 // An Outbound is a message for one other member, with its encoding.

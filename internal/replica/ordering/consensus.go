@@ -303,6 +303,11 @@ func (c *Consensus) handleReady() {
 		c.unwrittenSerial = ready.Serial
 		c.writeRecords()
 	}
+	for _, complaint := range ready.Complaints {
+		if leader := c.GetChain().Latest().ByID(complaint.Leader); leader != nil {
+			c.Logger.Info("complaining about the leader", "leader", leader.Name, "reason", complaint.Reason, "timeout", complaint.Timeout)
+		}
+	}
 	c.Proposer.ObserveView()
 	for _, proposal := range ready.Accepted {
 		c.OnAccepted(c.Executor.prepareBatch(proposal, decidedSender))

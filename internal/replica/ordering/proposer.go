@@ -145,6 +145,7 @@ func (p *Proposer) startTerm(next term) {
 	if next.epoch != p.term.epoch {
 		p.decidedWatched = nil // slots behind the boundary are void
 	} else if p.term.leader != 0 && next.leader != 0 {
+		p.Logger.Info("complaints have ended the view", "view", p.term.view, "leader", p.GetViewLeaderName(), "timing", p.monitor.LogValue())
 		p.OnLeaderReplaced(p.term.leader)
 		if next.view == p.term.view+2 { // the successor was passed over
 			endedCount++

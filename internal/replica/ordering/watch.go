@@ -248,7 +248,7 @@ func (p *Proposer) updateComplaint() {
 	reason, isComplaining := p.monitor.GetComplaint()
 	switch {
 	case isComplaining && !p.isComplaining:
-		p.Logger.Info("complaining about the leader", "leader", p.GetLeaderName(), "reason", reason, "deadline", p.monitor.GetDeadline())
+		p.Logger.Info("complaining about the leader", "leader", p.GetLeaderName(), "reason", reason, "timing", p.monitor.LogValue())
 		core.Complain()
 		p.Scheduler.After(0, p.Consensus.Tick) // which sends the complaint
 	case !isComplaining && p.isComplaining:
