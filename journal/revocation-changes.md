@@ -33,7 +33,7 @@ Set operations are idempotent, so the patch also fits a list that the server nev
 A patch can fail without a lie: after a recovery, or if an entry came and went between two of the server's lists. So the first failure only moves the call to another server, and the second asks for the whole list.
 
 No call decides what a relay fetches. It follows the index in its mirror, so a host that asks for a future list costs the replicas nothing. The index still comes from the host's own sync, so a relay
-can delay a list and cannot hide that. The pacer is gone: the transport already gives each account its turns on the link, and each source a bounded queue.
+can delay a list and cannot hide that. A long list goes [in pages](paged-transfers.md). The pacer is gone: the transport already gives each account its turns on the link, and each source a bounded queue.
 
 Stops add nothing to the list, since [a release revokes nothing](instance-release.md). A move does. If all 333,000 instances of a lost region keep their IDs, the list exceeds the 190,000 entries of the
 Workload API until their certificates expire. A holder that is only cut off must lose them, so that limit is documented and stays.

@@ -19,6 +19,7 @@ import (
 // A discardingConn is that of an anonymous host that reads no reply.
 type discardingConn struct{ Conn }
 
+func (discardingConn) CheckStateVersion(uint16) *schema.Refusal          { return nil }
 func (discardingConn) PeerKey() schema.PublicKey                         { return schema.PublicKey{} }
 func (discardingConn) GetAccount() string                                { return "host" }
 func (discardingConn) SendWithPriority([]byte, fairshare.Priority) error { return nil }

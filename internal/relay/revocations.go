@@ -76,7 +76,7 @@ func (r *revocationCache) serveQuery(c *call, query protocol.RevocationListQuery
 			return
 		}
 		reply := latest.BuildReply(query)
-		if len(reply.Signed) > maxPromptReplyLength {
+		if publication.MeasureReply(reply) > maxPromptReplyLength {
 			c.Reply(&protocol.Accepted{})
 		}
 		c.Reply(reply)
@@ -89,6 +89,14 @@ func (r *revocationCache) serveQuery(c *call, query protocol.RevocationListQuery
 	if r.waiters.Add(waiter); !r.isCheckScheduled {
 		r.checkWaiters()
 	}
+}
+
+func (r *revocationCache) servePage(c *call, query *protocol.GetRevocationPage) {
+	if r.served == nil {
+		c.Refuse(protocol.RefuseFor(time.Second, schema.Unavailable, "relay has no revocation list"))
+		return
+	}
+	c.Reply(r.served.BuildPage(query))
 }
 
 // checkWaiters passes on the announcement of the mirror, which a host may have seen before the relay's own resolver has.

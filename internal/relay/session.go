@@ -41,6 +41,8 @@ type Session struct {
 	// requests is nil, or holds the unanswered ones by their call IDs.
 	requests map[uint64]*forwardedRequest
 	replies  *protocol.Packer
+	// needsWholeReplies is set if the host's program precedes protocol.PagedRepliesVersion.
+	needsWholeReplies bool
 }
 
 // NewSession returns the Session of conn. The caller must Close it.
@@ -49,6 +51,7 @@ func (c *Core) NewSession(conn Conn) *Session {
 		core: c, conn: conn, scope: c.host.Lifetime.NewChild(), queries: rate.NewLimiter(queryRate, queryBurst),
 		permit: permit{key: conn.PeerKey(), source: conn.GetAccount()},
 	}
+	s.needsWholeReplies = conn.CheckStateVersion(protocol.PagedRepliesVersion) != nil
 	s.replies = protocol.NewReplyPacker(c.host.Scheduler, func(frame protocol.Frame) { s.sendFrame(frame, fairshare.PriorityRequest) })
 	return s
 }
@@ -147,6 +150,9 @@ func (s *Session) handleCall(frame protocol.Frame) {
 	if s.scope.Err() != nil {
 		return
 	}
+	if s.needsWholeReplies {
+		protocol.RequireWholeReply(frame.Message)
+	}
 	c := &call{Frame: frame, session: s, Key: s.permit.key, Scope: s.scope}
 	if refusal := s.checkCall(frame.Message); refusal != nil {
 		c.Refuse(refusal)
@@ -179,6 +185,8 @@ func (s *Session) dispatchCall(c *call) {
 		s.core.revocations.serveRSASignature(c, message)
 	case *protocol.GetRevocationList:
 		s.core.revocations.serveQuery(c, message.Query)
+	case *protocol.GetRevocationPage:
+		s.core.revocations.servePage(c, message)
 	case *protocol.Heartbeat:
 		s.forwardHeartbeat(c, message)
 	case *protocol.GetChain:

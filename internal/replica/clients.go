@@ -110,6 +110,9 @@ func (c *clientConnection) handleCall(call protocol.Frame, decodeErr error) {
 	if _, isSync := call.Message.(*protocol.Sync); isSync {
 		c.syncPriority = getCallPriority(call.Message)
 	}
+	if c.conn.CheckStateVersion(protocol.PagedRepliesVersion) != nil {
+		protocol.RequireWholeReply(call.Message)
+	}
 	c.updateShare()
 	c.session.Handle(call)
 }

@@ -57,6 +57,15 @@ func (e Entries) appendMerged(output, other Entries, isUnion bool) Entries {
 	return append(output, e...)
 }
 
+// Cut returns the entries up to serial, and the others. Both alias e.
+func (e Entries) Cut(serial int64) (head, rest Entries) {
+	rest = e
+	for len(rest) > 0 && rest.getFirstSerial() <= serial {
+		rest = rest[len(rest.getFirst()):]
+	}
+	return e[:len(e)-len(rest)], rest
+}
+
 // subtract returns the entries of e that other lacks. It may alias e.
 func (e Entries) subtract(other Entries) Entries {
 	if len(other) == 0 {
@@ -89,7 +98,7 @@ func NewIndex(entries Entries) (index Index) {
 
 // Contains reports whether an entry has serial.
 func (x Index) Contains(serial int64) bool {
-	position := sort.Search(len(x), func(position int) bool { return x[position].getFirstSerial() > serial })
+	position := x.countBlocksUpTo(serial)
 	if position == 0 {
 		return false
 	}
@@ -99,4 +108,27 @@ func (x Index) Contains(serial int64) bool {
 		}
 	}
 	return false
+}
+
+func (x Index) countBlocksUpTo(serial int64) int {
+	return sort.Search(len(x), func(position int) bool { return x[position].getFirstSerial() > serial })
+}
+
+// ListRange returns a copy of the entries whose serial numbers exceed after and are at most last. That is through,
+// unless those entries exceed maxLength, which must suffice for one.
+func (x Index) ListRange(after, through int64, maxLength int) (entries Entries, last int64) {
+	last = after
+	for _, block := range x[max(x.countBlocksUpTo(after)-1, 0):] {
+		for _, block = block.Cut(after); len(block) > 0; {
+			entry, serial := block.getFirst(), block.getFirstSerial()
+			if serial > through {
+				return entries, through
+			}
+			if len(entries)+len(entry) > maxLength {
+				return entries, last
+			}
+			entries, last, block = append(entries, entry...), serial, block[len(entry):]
+		}
+	}
+	return entries, through
 }

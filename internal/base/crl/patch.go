@@ -21,6 +21,11 @@ func (c Changes) Append(next Changes) Changes {
 	return Changes{c.Removed.subtract(next.Added).unite(next.Removed), c.Added.subtract(next.Removed).unite(next.Added)}
 }
 
+// AppendResult appends to output the entries of base after c.
+func (c Changes) AppendResult(output, base Entries) Entries {
+	return base.subtract(c.Removed).appendMerged(output, c.Added, true)
+}
+
 // GetLength returns the number of bytes of both sets.
 func (c Changes) GetLength() int { return len(c.Removed) + len(c.Added) }
 
@@ -50,14 +55,22 @@ func ApplyPatch(base, input []byte) ([]byte, error) {
 	if !IsPatch(input) {
 		return input, nil
 	}
-	var decoded patch
-	if err := wire.Unmarshal(input, &decoded); err != nil {
-		return nil, fmt.Errorf("CRL patch: %w", err)
-	}
 	parts, err := Split(base)
 	if err != nil {
 		return nil, fmt.Errorf("base of a CRL patch: %w", err)
 	}
-	decoded.target.Entries = parts.Entries
+	return parts.Entries.ApplyPatch(input)
+}
+
+// ApplyPatch is the function of that name for a base of which only the entries are known.
+func (e Entries) ApplyPatch(input []byte) ([]byte, error) {
+	if !IsPatch(input) {
+		return input, nil
+	}
+	var decoded patch
+	if err := wire.Unmarshal(input, &decoded); err != nil {
+		return nil, fmt.Errorf("CRL patch: %w", err)
+	}
+	decoded.target.Entries = e
 	return decoded.target.joinWithChanges(decoded.changes), nil
 }

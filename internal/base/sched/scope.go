@@ -39,6 +39,21 @@ func (s *Scope) WithTimeout(timeout time.Duration) *Scope {
 	return child
 }
 
+// WithIdleTimeout is WithTimeout, but the child lasts while getLastProgress returns a time within timeout. Its deadline stays the first.
+func (s *Scope) WithIdleTimeout(timeout time.Duration, getLastProgress func() time.Duration) *Scope {
+	child := s.withDeadline(timeout, false)
+	var cancelIfIdle func()
+	cancelIfIdle = func() {
+		if remaining := getLastProgress() + timeout - s.scheduler.Now(); remaining > 0 {
+			child.After(remaining, cancelIfIdle)
+		} else {
+			child.Cancel(context.DeadlineExceeded)
+		}
+	}
+	child.After(timeout, cancelIfIdle)
+	return child
+}
+
 // WithExpectedTimeout returns a child that has a deadline and no timer, because the caller cancels it then.
 func (s *Scope) WithExpectedTimeout(timeout time.Duration) *Scope {
 	return s.withDeadline(timeout, true)

@@ -35,6 +35,9 @@ type Options struct {
 	OnSent func()
 	// OnAttempt, unless nil, gets the peer of each attempt.
 	OnAttempt func(*Peer)
+	// Download, unless nil, obtains the reply that a protocol.LongRevocationList stands for. The attempts of a call
+	// download concurrently, each until its scope is cancelled.
+	Download func(scope *sched.Scope, server trust.Peer, long *protocol.LongRevocationList, done func(protocol.Message, error))
 }
 
 // Call obtains one valid reply of type R from any replica. Verify runs off the loop, for one reply at a time and never
@@ -156,6 +159,7 @@ func (c *call) sendAttempt(attempt *calling.Attempt[*Peer]) (cancel func()) {
 
 func (c *call) startExchange(connection *Connection, attempt *calling.Attempt[*Peer]) (cancel func()) {
 	started := connection.startExchange(c.getAttemptMessage(attempt), attempt, c.advance)
+	started.download = c.options.Download
 	c.exchanges = append(c.exchanges, started)
 	if c.options.OnAttempt != nil {
 		c.options.OnAttempt(attempt.Replica)

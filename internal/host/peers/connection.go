@@ -116,7 +116,9 @@ func (c *Connection) releaseSocket() {
 	c.socket.Close()
 	c.held = nil
 	for _, id := range slices.Sorted(maps.Keys(c.pending)) {
-		c.pending[id].finish(nil, c.scope.Err())
+		if e := c.pending[id]; e != nil { // The end of a download also ends the exchange of its page.
+			e.finish(nil, c.scope.Err())
+		}
 	}
 	c.settled.Publish(c.scope.Err())
 }

@@ -25,10 +25,12 @@ type exchange struct {
 	attempt *calling.Attempt[*Peer]
 	// onEnd runs on the loop after the exchange has ended, and never within a method of the exchange.
 	onEnd func()
+	// download is that of the call's Options.
+	download func(*sched.Scope, trust.Peer, *protocol.LongRevocationList, func(protocol.Message, error))
 
 	// wasSent is set once the message may have left the process.
 	wasSent bool
-	// cancelPreparation is set while a reply waits for the epochs that it needs.
+	// cancelPreparation is set while a reply waits for the epochs or the pages that it needs.
 	cancelPreparation func()
 	// Either reply or err is set with hasEnded. The err of a Refused is its *schema.Refusal.
 	hasEnded bool
@@ -128,6 +130,13 @@ func (e *exchange) handleReply(message protocol.Message) {
 	if e.cancelPreparation != nil {
 		return
 	}
+	if long, isLong := message.(*protocol.LongRevocationList); isLong && e.download != nil {
+		scope := e.connection.scope.NewChild()
+		e.cancelPreparation = scope.Close
+		e.attempt.Acknowledge()
+		e.download(scope, e.connection, long, e.finish)
+		return
+	}
 	if committed, isCommitted := message.(*protocol.Committed); isCommitted && (e.isSubmit || e.isHedge) && !committed.MayAnswerRequest() {
 		e.finish(nil, errOversizedResult)
 		return
@@ -165,10 +174,10 @@ func (e *exchange) cancelIfUnsent() {
 func (e *exchange) finish(reply protocol.Message, err error) {
 	if !e.hasEnded {
 		delete(e.connection.pending, e.id)
+		e.hasEnded, e.reply, e.err, e.message = true, reply, err, nil
 		if e.cancelPreparation != nil {
 			e.cancelPreparation()
 		}
-		e.hasEnded, e.reply, e.err, e.message = true, reply, err, nil
 		e.connection.set.env.After(0, e.onEnd)
 	}
 }

@@ -21,7 +21,7 @@ func (t *Tracker) EnsureBundle(scope *sched.Scope, version int64, done func(erro
 	startedAt, fetch := t.env.Now(), cmp.Or(t.bundleFetches[version], new(env.SharedOperation))
 	t.bundleFetches[version] = fetch
 	fetch.Join(scope, func(done func(error)) {
-		fetchScope := t.env.Lifetime.WithTimeout(defaultInterval)
+		fetchScope := t.newFetchScope(defaultInterval)
 		t.fetchList(fetchScope, max(1, version), peers.Options{}, env.CloseBefore(fetchScope, func(_ *List, err error) {
 			delete(t.bundleFetches, version)
 			if held := t.rankBundle(t.config.Trust.GetBundle()); err == nil && held < version {

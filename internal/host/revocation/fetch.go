@@ -15,6 +15,7 @@ import (
 	"github.com/lomafreight/septet/internal/host/trust"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/publication"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -87,16 +88,14 @@ func (t *Tracker) FetchStale(scope *sched.Scope, done func(*List, error)) {
 // A query is a call for a CRL, with what its reply may omit.
 type query struct {
 	*protocol.GetRevocationList
-	// base is the DER CRL of BaseIndex, and bundle the encoded one of BundleHash. Either may be nil.
-	base, bundle []byte
+	// base is the list of the first BaseIndex, and bundle the encoded one of BundleHash. Either may be empty.
+	base   publication.Base
+	bundle []byte
 }
 
 // buildQuery asks for a patch to base, unless that is nil.
 func (t *Tracker) buildQuery(minIndex int64, base *List) *query {
-	q := new(query)
-	if base != nil {
-		q.base = base.Raw
-	}
+	q := &query{base: base.makeBase()}
 	if bundle := t.config.Trust.GetBundle(); bundle != nil {
 		q.bundle = bundle.Encoded
 	}
@@ -117,13 +116,21 @@ func (t *Tracker) fetchList(scope *sched.Scope, minIndex int64, options peers.Op
 // attempts ask for the whole list. They belong to the same call, so that no invalid reply counts as a result of the relays.
 func (t *Tracker) sendQuery(scope *sched.Scope, q *query, options peers.Options, done func(*List, error)) {
 	failedPatchCount, baseIndex := 0, q.Query.BaseIndex
-	peers.CallWithAccept(t.config.Peers, scope, options, q.GetRevocationList, func(reply *protocol.Committed, done func(*List, error)) {
-		if reply.Receipt.Index < q.Query.MinIndex {
-			done(nil, fmt.Errorf("revocation list has index %d, expected at least %d", reply.Receipt.Index, q.Query.MinIndex))
+	options.Download = func(scope *sched.Scope, server trust.Peer, long *protocol.LongRevocationList, done func(protocol.Message, error)) {
+		t.startDownload(scope, server, q, long, done)
+	}
+	minIndex := q.Query.MinIndex
+	peers.CallWithAccept(t.config.Peers, scope, options, q.GetRevocationList, func(message protocol.Message, done func(*List, error)) {
+		reply, err := q.castReply(message)
+		if err == nil && reply.Receipt.Index < minIndex {
+			err = fmt.Errorf("revocation list has index %d, expected at least %d", reply.Receipt.Index, minIndex)
+		}
+		if err != nil {
+			done(nil, err)
 			return
 		}
 		env.Compute(t.env, sched.Urgent, func() (*List, error) { return t.verifyReply(q, reply) }, func(list *List, err error) {
-			if err != nil && q.base != nil && crl.IsPatch(reply.Signed) {
+			if err != nil && reply.mayBeInconsistent {
 				if failedPatchCount++; failedPatchCount == 2 {
 					q.Query.BaseIndex = 0
 				}
@@ -134,13 +141,25 @@ func (t *Tracker) sendQuery(scope *sched.Scope, q *query, options peers.Options,
 	}, done)
 }
 
-// verifyReply runs off the loop.
-func (t *Tracker) verifyReply(q *query, reply *protocol.Committed) (*List, error) {
-	der, err := crl.ApplyPatch(q.base, reply.Signed)
+// castReply takes the result of a download, or a reply that has needed none.
+func (q *query) castReply(message protocol.Message) (*assembledReply, error) {
+	if assembled, isAssembled := message.(*assembledReply); isAssembled {
+		return assembled, nil
+	}
+	reply, err := trust.CastReply[*protocol.Committed](message)
 	if err != nil {
 		return nil, err
 	}
-	list, err := verifyPublication(t.config.Trust.GetChain(), der, reply, q.bundle)
+	return &assembledReply{reply, q.base.Entries, q.base.Index != 0 && crl.IsPatch(reply.Signed)}, nil
+}
+
+// verifyReply runs off the loop.
+func (t *Tracker) verifyReply(q *query, reply *assembledReply) (*List, error) {
+	der, err := reply.base.ApplyPatch(reply.Signed)
+	if err != nil {
+		return nil, err
+	}
+	list, err := verifyPublication(t.config.Trust.GetChain(), der, reply.Committed, q.bundle)
 	if err != nil {
 		return nil, err
 	}
@@ -203,9 +222,14 @@ func (t *Tracker) fetchFromMember(scope *sched.Scope, member *schema.Member, con
 
 // queryMember calls retry if no reply arrives. It asks for the whole list after a patch that fails.
 func (t *Tracker) queryMember(scope *sched.Scope, connection *peers.Connection, q *query, retry, done func(*List, error)) {
-	trust.CallPeer(scope, connection, q.GetRevocationList, env.Then(retry, func(reply *protocol.Committed) {
+	t.callServer(scope, connection, q, env.Then(retry, func(message protocol.Message) {
+		reply, err := q.castReply(message)
+		if err != nil {
+			retry(nil, err)
+			return
+		}
 		env.Compute(t.env, sched.Urgent, func() (*List, error) { return t.verifyReply(q, reply) }, func(list *List, err error) {
-			if err != nil && q.base != nil && crl.IsPatch(reply.Signed) {
+			if err != nil && reply.mayBeInconsistent {
 				t.queryMember(scope, connection, t.buildQuery(0, nil), retry, done)
 			} else {
 				done(list, err)

@@ -16,7 +16,7 @@ const (
 	defaultInterval = time.Minute
 	// revokedHostInterval applies instead to a host that may not sync, whose polls replace its syncs.
 	revokedHostInterval = 3 * time.Second
-	// fetchTimeout doubles with each failure, so that a long list cannot outlast every fetch.
+	// fetchTimeout starts again with each page, and doubles with each failure.
 	fetchTimeout = 5 * time.Second
 )
 
@@ -153,18 +153,18 @@ func (p *poller) getInterval() time.Duration {
 	return cmp.Or(p.config.Interval, interval)
 }
 
-func (p *poller) newFetchScope() *sched.Scope {
-	return p.env.Lifetime.WithTimeout(backoff.Compute(p.env.Random, fetchTimeout, defaultInterval, p.failureCount+1))
+func (p *poller) newPollScope() *sched.Scope {
+	return p.newFetchScope(backoff.Compute(p.env.Random, fetchTimeout, defaultInterval, p.failureCount+1))
 }
 
 // pollWithTimeout gets the latest CRL without a sync. The one replica that a fetch asks may be behind, or lie.
 func (p *poller) pollWithTimeout(done func(error)) {
-	scope := p.newFetchScope()
+	scope := p.newPollScope()
 	p.pollLatestIndex(scope, env.CloseBefore(scope, func(_ int64, err error) { done(err) }))
 }
 
 func (p *poller) fetchWithTimeout(minIndex int64, firstRank int, done func(error)) {
-	scope := p.newFetchScope()
+	scope := p.newPollScope()
 	p.fetchList(scope, minIndex, peers.Options{FirstRank: firstRank}, env.CloseBefore(scope, func(_ *List, err error) {
 		if err != nil && p.env.Lifetime.Err() == nil {
 			p.env.Logger.Warn("cannot fetch the revocation list", "error", err)

@@ -58,6 +58,7 @@ type Tracker struct {
 	bundleFetches map[int64]*env.SharedOperation
 	// rsaFetches is nil until FollowRSALists, and then holds the roots whose CRLs are being fetched.
 	rsaFetches map[schema.RSARootID]bool
+	downloads  downloadSet
 }
 
 // A snapshot is the state that other goroutines read. It is never modified.
@@ -75,6 +76,7 @@ func (s *snapshot) isConfirming() bool { return !s.wasConfirmed && s.confirmatio
 // New returns a Tracker without a CRL.
 func New(e *env.Env, config Config) *Tracker {
 	t := &Tracker{env: e, config: config, bundleFetches: map[int64]*env.SharedOperation{}}
+	t.downloads.interrupted = map[string]*progress{}
 	t.current.Store(new(snapshot))
 	return t
 }
@@ -109,6 +111,8 @@ func (t *Tracker) setList(list *List) {
 	if held := t.GetList(); held != nil && len(held.rsaLists) > 0 {
 		list = list.withRSALists(held.rsaLists)
 	}
+	clear(t.downloads.interrupted)
+	t.downloads.hasEndedMixed = false
 	t.editSnapshot(func(next *snapshot) { next.list, next.receivedAt = list, t.env.Now() })
 	t.fetchMissingRSALists()
 }

@@ -35,7 +35,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	12: &Hedge{}, 13: &GetKeyAccounts{}, 14: &Run{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
-	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{}, 35: &GetRevocationList{},
+	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{}, 35: &GetRevocationList{}, 36: &GetRevocationPage{},
 	40: &RelayedSubmit{},
 	60: &GetGrant{}, 61: &GetFleetReport{}, 62: &GetRSASignature{},
 
@@ -43,7 +43,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{}, 138: &RunReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
 	150: &RecoveriesReply{}, 151: &RecoveryStatus{}, 152: &RecoverySignature{}, 154: &EpochReply{},
-	160: &HeartbeatReply{}, 161: &RegistrationsReply{},
+	160: &HeartbeatReply{}, 161: &RegistrationsReply{}, 162: &LongRevocationList{}, 163: &RevocationPage{},
 	170: &SignedRefusal{}, 171: &Rejection{},
 	188: &GrantReply{}, 189: &RSASignature{},
 })
@@ -180,6 +180,8 @@ func (m *Committed) Wire(c *wire.Codec) {
 // Sync carries a resolver's request, as package names encodes it. It needs an enrolled key.
 type Sync struct {
 	Payload []byte
+	// NeedsWholeReply is not encoded: see RequireWholeReply.
+	NeedsWholeReply bool
 }
 
 // Wire implements wire.Message.
@@ -266,4 +268,6 @@ type RevocationListQuery struct {
 	BaseIndex int64
 	// BundleHash is the SHA-256 of the encoded schema.Bundle that the caller has, which may be empty.
 	BundleHash schema.Hash
+	// NeedsWholeReply excludes a LongRevocationList. It is not encoded: see RequireWholeReply.
+	NeedsWholeReply bool
 }

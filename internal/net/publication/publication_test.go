@@ -30,7 +30,7 @@ func TestPatchFollowsTheChangesSinceABaseThatTheServerHasNotHeld(t *testing.T) {
 		}
 	}
 	for position, base := range lists {
-		reply, distance := latest.BuildReply(protocol.RevocationListQuery{BaseIndex: indexes[position]}), listCount-1-position
+		reply, distance := latest.BuildReply(protocol.RevocationListQuery{BaseIndex: indexes[position]}).(*protocol.Committed), listCount-1-position
 		if actual := testutil.Must(crl.ApplyPatch(base, reply.Signed)); !bytes.Equal(actual, lists[listCount-1]) {
 			t.Fatalf("the reply for the base %d lists back yields another list", distance)
 		}
@@ -40,7 +40,7 @@ func TestPatchFollowsTheChangesSinceABaseThatTheServerHasNotHeld(t *testing.T) {
 	}
 	recovered := New(latest, &schema.Receipt{Index: indexes[1]}, lists[1:2], nil)
 	for _, baseIndex := range []int64{0, indexes[0], indexes[2]} {
-		if crl.IsPatch(recovered.BuildReply(protocol.RevocationListQuery{BaseIndex: baseIndex}).Signed) {
+		if crl.IsPatch(recovered.BuildReply(protocol.RevocationListQuery{BaseIndex: baseIndex}).(*protocol.Committed).Signed) {
 			t.Errorf("after a recovery, the base %d gets a patch", baseIndex)
 		}
 	}

@@ -69,8 +69,7 @@ func (w *Waiters) sendReplies(scheduler sched.Scheduler) {
 			waiter.Reply(nil)
 			continue
 		}
-		reply := w.latest.BuildReply(waiter.RevocationListQuery)
-		byteCount += len(reply.Signed) + len(reply.Publication.SecondList) + len(reply.Publication.Bundle)
+		byteCount += MeasureReply(w.latest.BuildReply(waiter.RevocationListQuery))
 		waiter.Reply(w.latest)
 	}
 	if w.isScheduled = w.ready.Len() > 0; w.isScheduled {

@@ -148,6 +148,8 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return s.serveRead(reply, func() *schema.Refusal { return s.getReceipt(call.Index, reply) })
 	case *protocol.GetRevocationList: // Any key may call, since a CRL follows from the public log and a revoked host's workloads need it.
 		return n.revocations.ServeQuery(string(s.client.GetAccount()), call.Query, reply)
+	case *protocol.GetRevocationPage:
+		return n.revocations.ServePage(call, reply)
 	case *protocol.GetRSASignature:
 		return n.revocations.ServeRSASignature(call, reply)
 	case *protocol.GetRevocationListV3:

@@ -173,6 +173,15 @@ func (r *RevocationCache) ServeQuery(account string, query protocol.RevocationLi
 	return nil
 }
 
+// ServePage either returns a refusal or calls reply. A page need not be current, since its caller ends with ServeQuery.
+func (r *RevocationCache) ServePage(query *protocol.GetRevocationPage, reply func(protocol.Message)) *schema.Refusal {
+	if r.served == nil {
+		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s has no signed revocation list", r.Name)
+	}
+	reply(r.served.BuildPage(query))
+	return nil
+}
+
 // Refresh starts the signatures that are due, and ends the calls that have waited too long.
 func (r *RevocationCache) Refresh() {
 	r.SignCommitted()
