@@ -158,7 +158,6 @@ func TestIdentityReplacesACertificateThatARecoveryDrops(t *testing.T) {
 			if hasLink {
 				cluster.EditLog(func(log *verifytest.Log) {
 					kept.DropBranch(log)
-					kept.StateVersion = log.StateVersion // The mock has no incarnations; test/audit covers those.
 					*log = *kept
 				})
 			} else {

@@ -10,7 +10,6 @@ import (
 	"github.com/lomafreight/septet/client"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
-	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 func TestLookupsBeforeTheFirstContactFailWithErrNotFresh(t *testing.T) {
@@ -45,7 +44,6 @@ func TestContradictoryQueryIsInvalid(t *testing.T) {
 
 func TestDialOfALargeServiceIgnoresADatacenterThatIsNotALabel(t *testing.T) {
 	ctx, cluster := startCluster(t)
-	cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 2 })
 	c, err := client.New(client.Config{GenesisHash: cluster.GenesisHash, Replicas: cluster.Addresses, HostKey: client.GenerateSigningKey(), Datacenter: "US_East"})
 	testutil.RequireNoError(t, err)
 	defer c.Close()

@@ -55,7 +55,6 @@ func expectRequestCount(t *testing.T, cluster *mockcluster.Cluster, expected int
 
 func TestClientsWithOneHeadDoNotShareAReceipt(t *testing.T) {
 	ctx, cluster := startCluster(t)
-	cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 2 })
 	var shared client.Config
 	cluster.EditLog(func(log *verifytest.Log) {
 		shared = client.Config{GenesisHash: cluster.GenesisHash, HostKey: client.GenerateSigningKey(), Chain: log.Chain, Head: log.Head}

@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/testing/mockcluster"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
+	"github.com/lomafreight/septet/verify/verifytest"
 )
 
 func TestRejectionIsUnknownWhileAReplicaMayHaveForwardedTheRequest(t *testing.T) {
@@ -31,6 +32,7 @@ func TestRejectionIsUnknownWhileAReplicaMayHaveForwardedTheRequest(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cluster := startCluster(t)
+			cluster.EditLog(func(log *verifytest.Log) { log.StateVersion = 4 }) // A later version would cancel the request.
 			var once sync.Once
 			received := make(chan struct{})
 			cluster.SetFault(onSubmit(func(call mockcluster.Call) {

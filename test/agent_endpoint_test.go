@@ -46,12 +46,19 @@ func TestAgentResumesAWithdrawalAfterARestart(t *testing.T) {
 	waitForLookup(t, cluster, exitNotFound, "removed")
 }
 
-func TestAgentRegistersAgainWhenStateVersion1Ends(t *testing.T) {
+func TestAgentRegistersWhenStateVersion1IsRaised(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{StateVersion: 1})
 	appendToHostConfig(t, cluster, formatEndpointService("unhealthy", "health = {tcp = '127.0.0.1:1'}"))
-	cluster.StartReadyAgent()
-	harness.WaitUntil(t, "the cluster is upgraded", func() error { return cluster.RunSeptet("parameters", "set", "--state-version", "3").Match(0) })
+	process, err := cluster.StartAgent()
+	harness.Check(t, err)
+	harness.WaitUntil(t, "the agent names the state version", func() error {
+		if log := harness.ReadFile(t, process.LogPath); !strings.Contains(log, "must raise the state version") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	harness.WaitUntil(t, "the cluster is upgraded", func() error { return cluster.RunSeptet("parameters", "set", "--state-version", "5").Match(0) })
 	waitForLookup(t, cluster, 0, "unhealthy", "--instance", "a")
 }
 

@@ -16,11 +16,7 @@ import (
 	"github.com/lomafreight/septet/test/harness"
 )
 
-// getChainAsVersion3 sends GetChain like a program that implements state version 3, and so offers no version.
-func getChainAsVersion3(t *testing.T, address string) (protocol.Message, error) {
-	return callWithoutVersion(t, address, encodeCall(&protocol.GetChain{}))
-}
-
+// callWithoutVersion sends call like a program that implements state version 3, and so offers no version.
 func callWithoutVersion(t *testing.T, address string, call []byte) (protocol.Message, error) {
 	dialer := tls.Dialer{Config: &tls.Config{NextProtos: []string{"septet-client/1"}, InsecureSkipVerify: true}}
 	conn, err := dialer.DialContext(harness.NewContext(t), "tcp", address)
@@ -39,38 +35,30 @@ func callWithoutVersion(t *testing.T, address string, call []byte) (protocol.Mes
 	return frame.Message, err
 }
 
-func TestStateVersion4RefusesEarlierPrograms(t *testing.T) {
+func TestProgramsOfStateVersion3AreRefused(t *testing.T) {
 	const relayPortOffset, relayStatusPortOffset = 50, 51
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Options{StateVersion: 3})
 	harness.StartProcess(t, filepath.Join(t.TempDir(), "relay.log"), cluster.Executable, "relay", "--config", cluster.HostConfigPath(),
 		"--listen", cluster.Address(relayPortOffset), "--status-listen", cluster.Address(relayStatusPortOffset))
-	waitForReplies := func(description string, isExpected func(protocol.Message) bool) {
+	waitForRefusals := func(expectedReason string) {
 		for _, address := range []string{cluster.ReplicaAddress(1), cluster.Address(relayPortOffset)} {
-			harness.WaitUntil(t, address+" "+description, func() error {
-				reply, err := getChainAsVersion3(t, address)
-				if err == nil && !isExpected(reply) {
-					err = fmt.Errorf("its reply is %+v", reply)
-				}
-				return err
-			})
+			const callIDAndTagLength = 9 // A call of an earlier release may lack fields.
+			call := encodeCall(&protocol.GetChain{})
+			for _, encoded := range [][]byte{call, call[:callIDAndTagLength]} {
+				harness.WaitUntil(t, address+" refuses the call", func() error {
+					reply, err := callWithoutVersion(t, address, encoded)
+					refused, isRefused := reply.(*protocol.Refused)
+					if err == nil && (!isRefused || !strings.Contains(refused.Reason, expectedReason) || !strings.Contains(refused.Reason, "docs/upgrade.md")) {
+						err = fmt.Errorf("its reply is %+v, expected a refusal with %q", reply, expectedReason)
+					}
+					return err
+				})
+			}
 		}
 	}
-	waitForReplies("serves the program", func(reply protocol.Message) bool {
-		_, isServed := reply.(*protocol.ChainReply)
-		return isServed
-	})
-	for _, address := range []string{cluster.ReplicaAddress(1), cluster.Address(relayPortOffset)} {
-		const callIDAndTagLength = 9 // The first release's call for the CRL has no field.
-		reply, err := callWithoutVersion(t, address, encodeCall(&protocol.GetRevocationListV3{})[:callIDAndTagLength])
-		if refused, isRefused := reply.(*protocol.Refused); !isRefused || !strings.Contains(refused.Reason, "docs/upgrade.md") {
-			t.Errorf("%s answers a call of the first release with %+v and the error %v, expected a refusal that names the upgrade", address, reply, err)
-		}
-	}
+	waitForRefusals("needs a program of state version 4 or later")
 	harness.WaitUntil(t, "the version is raised", func() error { return cluster.RunSeptet("parameters", "set", "--state-version=4").Match(0) })
-	waitForReplies("names the upgrade", func(reply protocol.Message) bool {
-		refused, isRefused := reply.(*protocol.Refused)
-		return isRefused && strings.Contains(refused.Reason, "docs/upgrade.md")
-	})
+	waitForRefusals("the cluster has state version 4")
 	cluster.IssueCertificate("billing", "upgraded")
 }

@@ -172,9 +172,9 @@ func (d *delivery) computeDelay(current snapshot, now time.Time) time.Duration {
 	return delay
 }
 
-// isListSuperseded reports whether list may expire before certificate is renewed. From state version 3 on, the log then has a later one.
+// isListSuperseded reports whether list may expire before certificate is renewed. The log then has a later one.
 func isListSuperseded(list *revocation.List, certificate certificateSummary) bool {
-	return list.Receipt.Head.Seal.StateVersion >= 3 && list.Receipt.Index < certificate.index &&
+	return list.Receipt.Index < certificate.index &&
 		list.NextUpdate.Before(certificate.notBefore.Add(certificate.notAfter.Sub(certificate.notBefore)*2/3))
 }
 

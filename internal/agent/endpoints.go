@@ -38,7 +38,7 @@ func (a *agent) declareEndpoint(change instanceChange) {
 }
 
 // An endpointMonitor compares the instances' endpoints with what resolves. It reports one that a newer process of the
-// host hides, such as a clone's agent. Before state version 4 it also repairs what others have changed.
+// host hides, such as a clone's agent, and repeats its registration.
 type endpointMonitor struct {
 	interval time.Duration
 

@@ -118,17 +118,14 @@ func TestAgentThatRanThroughAnOutageWritesTheNewCertificateFirst(t *testing.T) {
 func TestRenewalWaitsForARevocationListThatOutlastsIt(t *testing.T) {
 	now := time.Now()
 	for _, test := range []struct {
-		stateVersion                                 uint16
 		listValidity, writtenValidity, expectedDelay time.Duration
 	}{
-		{3, 20 * time.Minute, 20 * time.Minute, supersededListTimeout},
-		{3, 20 * time.Minute, 6 * time.Second, 3 * time.Second},
-		{3, 20 * time.Minute, -time.Second, revocationListTimeout},
-		{3, 45 * time.Minute, 20 * time.Minute, 0},
-		{2, 35 * time.Minute, 20 * time.Minute, 0}, // The log has no later one.
+		{20 * time.Minute, 20 * time.Minute, supersededListTimeout},
+		{20 * time.Minute, 6 * time.Second, 3 * time.Second},
+		{20 * time.Minute, -time.Second, revocationListTimeout},
+		{45 * time.Minute, 20 * time.Minute, 0},
 	} {
 		list := &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: now.Add(test.listValidity)}, Receipt: new(schema.Receipt)}
-		list.Receipt.Head.Seal.StateVersion = test.stateVersion
 		d := &delivery{instance: new(instance), writtenCertificate: certificateSummary{index: 1, notAfter: now.Add(test.writtenValidity)}}
 		d.instance.renewalCount.Add(1)
 		renewed := snapshot{certificate: certificateSummary{2, now, now.Add(time.Hour)}, revocationList: list}
@@ -143,7 +140,6 @@ func TestRenewalIsWrittenBeforeTheWrittenCertificateExpires(t *testing.T) {
 	for cause, listValidity := range map[string]time.Duration{"write interval": time.Hour, "superseded CRL": time.Minute, "expired CRL": -time.Second} {
 		for _, writtenValidity := range []time.Duration{100 * time.Millisecond, minWriteInterval, revocationListTimeout} {
 			list := &client.RevocationList{RevocationList: &x509.RevocationList{NextUpdate: now.Add(listValidity)}, Receipt: new(schema.Receipt)}
-			list.Receipt.Head.Seal.StateVersion = 3
 			d := &delivery{instance: new(instance), writtenCertificate: certificateSummary{index: 1, notAfter: now.Add(writtenValidity)}, nextWriteTime: now.Add(minWriteInterval)}
 			d.instance.renewalCount.Add(1)
 			if delay := d.computeDelay(snapshot{certificate: certificateSummary{2, now, now.Add(time.Hour)}, revocationList: list}, now); delay >= writtenValidity {

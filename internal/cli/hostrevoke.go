@@ -17,7 +17,7 @@ func newHostRevokeCommand() *cobra.Command {
 	command := newSignedChangeCommand(&cobra.Command{
 		Use:   "revoke HOST",
 		Short: "Retire a host's key, revoke its certificates and join tokens, and remove its endpoints",
-		Long: "Hosts that have joined with the same token stay enrolled. With --keep-token, or before state version 3,\n" +
+		Long: "Hosts that have joined with the same token stay enrolled. With --keep-token,\n" +
 			"the token can still admit other names, so revoke and doctor name it until it ends.",
 		Example: "  septet host revoke web-17",
 		Args:    cobra.ExactArgs(1),
@@ -29,14 +29,14 @@ func newHostRevokeCommand() *cobra.Command {
 				command.PrintErrf("warning: %s\n%s\n", sanitizeText(finding.Summary), finding.Remedy)
 			}
 		},
-	}, signing, func(ctx context.Context, s *session, arguments []string) (schema.Operation, error) {
+	}, signing, func(_ context.Context, _ *session, arguments []string) (schema.Operation, error) {
 		host, err := parseLabel("host name", arguments[0])
 		if err != nil {
 			return nil, invalidInput(err)
 		}
 		revocation := schema.RevokeHost{Host: host}
-		if head, err := s.GetHead(ctx); err != nil || keepsTokens || head.Seal.StateVersion < 3 {
-			return &revocation, err
+		if keepsTokens {
+			return &revocation, nil
 		}
 		return &schema.RevokeHostAndTokens{RevokeHost: revocation}, nil
 	})

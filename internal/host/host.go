@@ -95,7 +95,7 @@ func New(config Config) (*Host, error) {
 	h.Submitter = submit.New(e, submit.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, HostKey: config.HostKey, Validity: config.Validity})
 	h.Lookups = lookup.New(e, lookup.Config{
 		Trust: store, Peers: h.Peers, Reader: h.Reader, GetHostKey: getHostKey,
-		Resolver: names.ResolverConfig{Random: config.Entropy, Continuous: config.KeepNamesFresh, Mirror: config.MirrorNames, Heartbeats: h.newVersion3Emitter()},
+		Resolver: names.ResolverConfig{Random: config.Entropy, Continuous: config.KeepNamesFresh, Mirror: config.MirrorNames},
 	})
 	h.Revocations = revocation.New(e, revocation.Config{Trust: store, Peers: h.Peers, Reader: h.Reader, Lookups: h.Lookups, Interval: config.RevocationInterval, IsRelay: config.IsRelay})
 	h.Renewals = renewal.New(e, renewal.Config{Trust: store, Submitter: h.Submitter, Revocations: h.Revocations, Expedite: h.Peers.Expedite})

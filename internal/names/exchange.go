@@ -266,10 +266,6 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	if e.nonce != nil {
 		r.inheritFallbackRecords()
 		r.closeFallback()
-		if r.config.Heartbeats != nil {
-			r.config.Heartbeats.ObserveSeal(&verified.view.head.Seal)
-			r.config.Heartbeats.ObserveSync(verified.view.head.Size, e.startedAt, e.preimage != nil)
-		}
 		r.refreshAt, r.statedQueueDelay = verified.startedAt+verified.refreshInterval, verified.refreshInterval-RefreshInterval
 		r.config.Scheduler.After(verified.view.deadline-now, r.notifyWatches)
 	}

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"fmt"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -51,7 +52,7 @@ type SyncOptions struct {
 	syncExtension
 }
 
-// A syncExtension holds what a resolver of state version 3 does not send.
+// A syncExtension is omitted from the encoding if it is zero.
 type syncExtension struct {
 	// Mirror is set if the resolver holds every name.
 	Mirror *MirrorRequest
@@ -77,10 +78,19 @@ func (r *SyncRequest) Wire(c *wire.Codec) {
 	wire.Uint64(c, &r.NextID)
 	wire.List(c, &r.Add, MaxChanges)
 	wire.List(c, &r.Remove, MaxChanges)
-	skipReplyFlags(c)
+	codeReservedFlag(c, true)
+	codeReservedFlag(c, false)
 	wire.Optional(c, &r.Preimage)
-	if !skipHedge(c) {
-		wire.Extension(c, &r.syncExtension, codeSyncExtension)
+	codeReservedFlag(c, false)
+	wire.Extension(c, &r.syncExtension, codeSyncExtension)
+}
+
+// codeReservedFlag codes a flag whose only valid value is expected.
+func codeReservedFlag(c *wire.Codec, expected bool) {
+	value := expected
+	c.Bool(&value)
+	if value != expected {
+		c.Fail(fmt.Errorf("reserved flag of a sync is %v, expected %v", value, expected))
 	}
 }
 

@@ -7,14 +7,15 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/delta"
 	"github.com/lomafreight/septet/schema"
 )
 
 func TestOnlyAGrantedRelayHasPriorityAndForOneSyncAtATime(t *testing.T) {
 	f := newFixture(t, names.ResolverConfig{})
 	server := f.Replicas[0].Server
-	request := wire.Marshal(&names.SyncRequest{IsRelayTier: true, Held: &names.HeldSelection{Selectors: make([]delta.Selector, 1)}})
+	mirrorSync := &names.SyncRequest{IsRelayTier: true, Held: new(names.HeldSelection)}
+	mirrorSync.Mirror = new(names.MirrorRequest)
+	request := wire.Marshal(mirrorSync)
 	const floodCount = 500
 	for _, floodingHost := range []string{"", "corrupt", ""} {
 		var replies []string

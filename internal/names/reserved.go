@@ -27,12 +27,6 @@ func (r *Record) GetRevocationListIndex() (index int64) {
 	return index
 }
 
-// GetDownHostQuery returns the query that has an endpoint while sender of the host with key is marked down.
-func GetDownHostQuery(key schema.PublicKey, sender schema.SenderID) Query {
-	name := nametrie.GetDownSenderName(key, sender)
-	return Query{Service: name.Service, Instance: name.Instance}
-}
-
 // GetIncarnationQuery returns the query whose Record has the status of the incarnation id.
 func GetIncarnationQuery(id schema.IncarnationID) Query {
 	name := nametrie.GetIncarnationName(id)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/delta"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/schema"
@@ -64,8 +63,6 @@ type ResolverConfig struct {
 	// because every change in the fleet then costs this resolver bandwidth and memory; turn it on
 	// for a host that looks up more than MaxSelectors names. See journal/names-partial-trie.md.
 	Mirror bool
-	// Heartbeats, if not nil, supplies the heartbeats that syncs carry to the members.
-	Heartbeats *heartbeat.Emitter
 	// MayBeDropped reports whether a known admin recovery may have dropped a head. If it is nil, stale answers
 	// come from no head that precedes the latest epoch.
 	MayBeDropped func(*schema.Head) bool
@@ -144,9 +141,6 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
 	r := &Resolver{config: config, random: rand.NewChaCha8(seed), relayHealth: new(calling.RelayHealth)}
-	if config.Heartbeats != nil {
-		config.Heartbeats.GetWallTime = config.Scheduler.WallTime
-	}
 	sample := delta.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, MaxOffset: maxSampleOffset}
 	initial := &view{partial: delta.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}}
 	if config.Mirror {

@@ -135,7 +135,6 @@ func (s *Server) answerPeer(peer schema.MemberID, request *PeerMessage) error {
 		return fmt.Errorf("round has %d heartbeats, expected at most %d", len(heartbeats), maxHeartbeatsPerRound)
 	}
 	limit.addCost(now, attestationCost+forwardingCost/4*time.Duration(len(heartbeats)))
-	s.config.OnHeartbeats(heartbeats)
 	nonceRoot := request.computeNonceRoot()
 	if own := s.signAttestation(nonceRoot); own != nil {
 		s.config.Send(peer, wire.Marshal(&PeerMessage{NonceRoot: nonceRoot, Attestation: &own.Attestation}))
@@ -209,9 +208,7 @@ func (s *Server) startRound() {
 	started := newRound(syncs, number)
 	s.rounds.open = append(s.rounds.open, started)
 
-	message := started.buildRequest()
-	s.config.OnHeartbeats(message.listHeartbeats())
-	request := wire.Marshal(message)
+	request := wire.Marshal(started.buildRequest())
 	for _, member := range s.config.Membership().Members {
 		if member.ID != s.config.Self() {
 			s.config.Send(member.ID, request)

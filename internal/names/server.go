@@ -10,7 +10,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/fairshare"
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/names/delta"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
@@ -51,8 +50,6 @@ type ServerConfig struct {
 	// OnPeerAhead reports that a round is stalled and that peer claims to have cosigned a head
 	// above the Server's. The peer may lie.
 	OnPeerAhead func(peer schema.MemberID, size int64)
-	// OnHeartbeats takes the untrusted heartbeats of a round before the replica attests to it.
-	OnHeartbeats func([]heartbeat.Heartbeat)
 	// IsCongested reports whether replies are queueing in the network.
 	IsCongested func() bool
 }

@@ -134,7 +134,7 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 		s.storeSelections(storedSelection{request.NextID, next}, storedSelection{request.HeldID, held})
 	}
 	base := server.versions.findTrie(request.Size, request.NameRoot)
-	isMirror := request.Mirror != nil || selectsWholeTrie(next)
+	isMirror := request.Mirror != nil
 	return &pendingSync{
 		SyncOptions:  request.SyncOptions,
 		claimsRelay:  request.IsRelayTier && isMirror,

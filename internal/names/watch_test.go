@@ -10,7 +10,6 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
-	"github.com/lomafreight/septet/schema"
 )
 
 // recordCallbacks watches query, and returns the list to which each callback appends its description.
@@ -59,7 +58,7 @@ func TestReservedWatchesHaveTheirOwnLimit(t *testing.T) {
 		t.Errorf("%d watches of a service were accepted, expected 2048", count)
 	}
 	f.requireCallbacks(f.recordCallbacks(names.RevocationListQuery), "0 fresh")
-	f.requireCallbacks(f.recordCallbacks(names.GetDownHostQuery(schema.PublicKey{}, 1)), "0 fresh")
+	f.requireCallbacks(f.recordCallbacks(names.GetIncarnationQuery(1)), "0 fresh")
 	if count := addWatchesUntilRefused(names.RevocationListQuery); count != 13 {
 		t.Errorf("%d more reserved watches were accepted, expected 13", count)
 	}

@@ -145,7 +145,7 @@ func (t *transaction) checkIncarnationRules(request *VerifiedRequest) *schema.Re
 		needsIncarnations = true
 	}
 	if needsIncarnations && !t.rules.HasIncarnations {
-		return schema.Refuse(schema.Conflict, "an incarnation needs state version 4")
+		return schema.Refuse(schema.Conflict, "an incarnation needs state version 4: the admins must raise the state version (docs/upgrade.md)")
 	}
 	return t.checkSenderRules(options)
 }

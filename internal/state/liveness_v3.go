@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
-	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -43,11 +42,6 @@ func (t *transaction) planMarkHostsDown(request *VerifiedRequest, o *schema.Mark
 			t.storeHost(record)
 		}
 	}, nil
-}
-
-// ListHostsToMark returns the hosts and senders that o would mark down, if its signatures are valid.
-func (v *View) ListHostsToMark(o *schema.MarkHostsDown) []string {
-	return listHostsToMark(v.records, v.Membership(), v.seal.Age, o)
 }
 
 func listHostsToMark(records recordSource, membership *schema.Membership, age time.Duration, o *schema.MarkHostsDown) (names []string) {
@@ -146,43 +140,4 @@ func (t *transaction) deleteDownLeaves(record *host) {
 // isExpected ends with the last lease. Otherwise hosts that vanish together would make the members abstain for good.
 func (h *host) isExpected() bool {
 	return h.IsMonitored && h.InstanceCount > 0 && h.DownIndex == 0 && !h.Revoked
-}
-
-// HostLiveness is what a member needs to know about a host in order to check its heartbeats.
-type HostLiveness struct {
-	Name string
-	Key  schema.PublicKey
-	// IsExpected is set if the host is monitored, holds a lease and is not marked down.
-	IsExpected bool
-	// Senders holds those that are up, in ascending order.
-	Senders []schema.SenderID
-}
-
-// IsTracked reports whether the host or one of its senders should send heartbeats.
-func (h HostLiveness) IsTracked() bool { return h.IsExpected || len(h.Senders) > 0 }
-
-// ListHostChanges returns the hosts whose records have changed since previous, or all if that is nil. It
-// omits deleted records.
-func (v *View) ListHostChanges(previous *View) (changes []HostLiveness) {
-	var base trie.Trie
-	if previous != nil {
-		base = previous.records.Subtree(kindHost.prefix())
-	}
-	for _, value := range v.records.Subtree(kindHost.prefix()).ChangedSince(base) {
-		record := decodeRecord[host](value)
-		change := HostLiveness{Name: record.Name, Key: record.Key, IsExpected: record.isExpected()}
-		for _, current := range record.listSenders() {
-			if current.DownIndex == 0 {
-				change.Senders = append(change.Senders, current.ID)
-			}
-		}
-		changes = append(changes, change)
-	}
-	return changes
-}
-
-// HasHostTombstonesSince reports whether every host that is enrolled in previous still has a record in v.
-// It is false if previous is nil.
-func (v *View) HasHostTombstonesSince(previous *View) bool {
-	return previous != nil && previous.logSize <= v.logSize && v.seal.Age-previous.seal.Age < schema.MaxValidity
 }

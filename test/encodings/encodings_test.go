@@ -18,7 +18,6 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/liveness"
-	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -51,7 +50,7 @@ func listVariants[M wire.Message](union *wire.Union[M]) (variants []wire.Message
 var containers = []container{
 	{"a message between replicas", transport.MaxPeerPayloadLength - 1, listVariants(peermsg.Messages)},
 	{"the payload of such a message", payloadLength, slices.Concat(
-		listVariants(issuer.Messages), listVariants(liveness.Messages), listVariants(livenessv3.Messages), []wire.Message{&names.PeerMessage{}, &pbft.Envelope{}},
+		listVariants(issuer.Messages), listVariants(liveness.Messages), []wire.Message{&names.PeerMessage{}, &pbft.Envelope{}},
 	)},
 	{"a consensus message", pbft.MaxMessageLength, []wire.Message{&pbft.Envelope{}}},
 	{"a proposal", pbft.MaxPayloadLength, []wire.Message{&state.Batch{}}},
@@ -90,7 +89,7 @@ var checkedElsewhere = map[string]string{
 	"state.cluster": "TestEveryRecordFitsInASnapshotChunk", "state.snapshotChunk": "TestEveryRecordFitsInASnapshotChunk", "wire.Message/state": "TestEveryRecordFitsInASnapshotChunk",
 	"state.group": "TestEveryRecordFitsInASnapshotChunk", "state.keyState": "TestEveryKeyStateFitsWithoutItsRetiredRoots", "protocol.Frame": "EncodeReply",
 	"peermsg.Message": "TestEveryEncodingFitsInItsContainer", "issuer.Message": "TestEveryEncodingFitsInItsContainer",
-	"wire.Message/liveness": "TestEveryEncodingFitsInItsContainer", "wire.Message/livenessv3": "TestEveryEncodingFitsInItsContainer",
+	"wire.Message/liveness": "TestEveryEncodingFitsInItsContainer",
 }
 
 // withoutContainer holds the types that are only hashed, compared, cut into pieces, or written to a file or an HTTP response.

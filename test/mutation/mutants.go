@@ -351,14 +351,9 @@ var mutants = []mutant{
 		"internal/log/audit", "ForgedRetention",
 	},
 	{
-		"a fresh reply need not deliver the heartbeat", "internal/names/heartbeats.go",
+		"a fresh reply need not deliver the heartbeat", "internal/names/heartbeats_v4.go",
 		"tree.Size > 1 && bits.Len64", "tree.Size > 1 || bits.Len64",
 		"internal/names", "ReplyThatOmitsTheHeartbeatIsRejected",
-	},
-	{
-		"a withheld heartbeat counts from its arrival", "internal/replica/livenessv3/tracker.go",
-		"min(now, t.sizes[next].seenAt+date.Elapsed)", "now",
-		"internal/replica/livenessv3", "WithheldHeartbeatCountsFromItsCreationInAnIdleCluster",
 	},
 	{
 		"f+1 votes mark a host down", "internal/state/liveness_v3.go",

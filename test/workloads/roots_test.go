@@ -126,9 +126,9 @@ func TestReplacedRootEndsEveryEarlierCertificate(t *testing.T) {
 func TestRoots(t *testing.T) {
 	harness.RequirePrograms(t, "nginx", "curl", "openssl", "deno", "lego")
 	cluster, _ := startClusterWithOptions(t, devcluster.Options{CertificateLifetime: 20 * time.Second, StateVersion: 1})
+	cluster.RunSeptet("root", "rotate").Expect(exitRejected, "needs state version 2")
+	harness.WaitUntil(t, "the version is raised", func() error { return cluster.RunSeptet("parameters", "set", "--state-version", "5").Match(0) })
 	h := startNginxHost(t, cluster)
-	h.runRootsBlock("rotate").Expect(exitRejected, "needs state version 2")
-	h.runAsAdmin("parameters", "set", "--state-version", "3").Expect(0)
 	harness.WriteFile(t, h.getPath("rustls.js"), harness.ReadFile(t, "testdata/rustls.js"))
 	const rustlsScript = "DENO_NO_UPDATE_CHECK=1 deno run --allow-read --allow-net rustls.js rustls-tls rustls.svc." + devcluster.Domain
 	h.waitForScript(rustlsScript, 1, "NameConstraintViolation")

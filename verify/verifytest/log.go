@@ -26,11 +26,12 @@ type Log struct {
 	CAKey, LogKey ed25519.PrivateKey
 	// Head is the latest head.
 	Head *schema.Head
-	// StateVersion, which starts at 1, Time, Age and NameRoot go into the next seal.
+	// StateVersion, which starts at 1, Time, Age, NameRoot and StateRoot go into the next seal.
 	StateVersion uint16
 	Time         schema.Timestamp
 	Age          time.Duration
 	NameRoot     schema.Hash
+	StateRoot    schema.Hash
 	// BundleVersion goes into the terms of the next certificates.
 	BundleVersion int64
 
@@ -141,7 +142,7 @@ func (l *Log) seal(after *schema.Membership) *schema.Head {
 	membership := l.Chain.Latest()
 	head := &schema.Head{Seal: schema.Seal{
 		Generation: l.Chain.Generation(), StateVersion: l.StateVersion, Epoch: membership.Epoch, Slot: l.slot, Time: l.Time, Age: l.Age,
-		MembershipDigest: after.Digest(l.Chain.GenesisHash()), NameRoot: l.NameRoot,
+		MembershipDigest: after.Digest(l.Chain.GenesisHash()), NameRoot: l.NameRoot, StateRoot: l.StateRoot,
 	}}
 	l.slot++
 	index := l.Append(&head.Seal)

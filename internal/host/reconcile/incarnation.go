@@ -144,12 +144,7 @@ func (r *Reconciler) readIncarnation(getHead func(*sched.Scope, func(*schema.Hea
 	r.enterState(stateReading)
 	call, checkResult := r.awaitStep()
 	getHead(call, func(head *schema.Head, err error) {
-		switch {
-		case !checkResult(err):
-		case !hasIncarnations(head.Seal.StateVersion):
-			r.startVersion3(head.Seal.StateVersion)
-		default:
-			r.endVersion3()
+		if checkResult(err) {
 			r.minLogSize = max(r.minLogSize, head.Size)
 			r.readOwnListing()
 		}
@@ -245,7 +240,7 @@ func (r *Reconciler) withdrawOutdatedEndpoints(done func()) {
 		if r.isComplete && waited == 0 {
 			undecided = r.listRecords()
 		}
-		undecided = slices.DeleteFunc(undecided, func(rec *record) bool { return rec.intent != intentUndecided || !r.mayBeMember(rec) })
+		undecided = slices.DeleteFunc(undecided, func(rec *record) bool { return rec.intent != intentUndecided || !isMember(rec.committed) })
 		if waited >= healthTimeout {
 			for _, rec := range undecided {
 				unhealthy := *rec.desired
@@ -268,19 +263,6 @@ func (r *Reconciler) withdrawOutdatedEndpoints(done func()) {
 		scope.After(withdrawalPollInterval, poll)
 	}
 	poll()
-}
-
-// mayBeMember reports whether the end of a mark may put the endpoint of rec in its service.
-func (r *Reconciler) mayBeMember(rec *record) bool {
-	return isMember(rec.committed) || r.version3.isActive()
-}
-
-// mayBeRevived reports whether the end of a mark may restore an endpoint of rec other than target.
-func (r *Reconciler) mayBeRevived(rec *record, target *Endpoint) bool {
-	if r.version3.isActive() {
-		return !isMember(target)
-	}
-	return rec.committed != nil
 }
 
 // enterLiveState starts the requests that have waited for an incarnation.

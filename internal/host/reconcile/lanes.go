@@ -74,7 +74,7 @@ func (r *Reconciler) chooseLane(rec *record) *lane {
 	case rec.latest != nil && isEqual(rec.latest.endpoint, target):
 		return nil
 	case r.state == stateWithdrawing:
-		if r.mayBeRevived(rec, target) {
+		if rec.committed != nil {
 			return &r.withdrawals
 		}
 		return nil
@@ -174,13 +174,10 @@ func (r *Reconciler) startJob(rec *record, l *lane) {
 	target, _ := r.getTarget(rec)
 	var operation schema.Operation
 	switch {
-	case l == &r.releases && r.version3.lacksOptions():
-		r.deleteRecord(rec)
-		return
 	case l == &r.releases:
 		operation = &schema.Release{Name: rec.name}
 	case target == nil:
-		operation = &schema.Deregister{Name: rec.name, KeepsInstance: rec.owner != nil && !rec.isExclusive && !r.version3.isActive()}
+		operation = &schema.Deregister{Name: rec.name, KeepsInstance: rec.owner != nil && !rec.isExclusive}
 	default:
 		operation = &schema.Register{Name: rec.name, Address: target.Address, Options: &target.Options}
 	}
@@ -231,7 +228,7 @@ func (r *Reconciler) handleJobFailure(rec *record, target *Endpoint, err error, 
 		return
 	}
 	r.Logger.Warn("cannot update the endpoint", "instance", rec.name.String(), "error", err)
-	if refusal.Code != 0 && !rec.isKept() && r.state == stateLive && !r.version3.mayBeOutdated(refusal) {
+	if refusal.Code != 0 && !rec.isKept() && r.state == stateLive {
 		r.deleteRecord(rec) // The next listing brings back a registration that still exists.
 		return
 	}

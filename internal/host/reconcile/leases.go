@@ -60,7 +60,7 @@ func (r *Reconciler) maintainLease(rec *record) {
 	if r.state != stateLive {
 		return
 	}
-	rec.needsCertificate = rec.needsCertificate || !rec.isRegistered && !r.version3.isActive()
+	rec.needsCertificate = rec.needsCertificate || !rec.isRegistered
 	renewer, isRenewer := rec.owner.(Renewer)
 	if isRenewer && rec.needsCertificate && len(rec.calls) == 0 && (rec.desired != nil || !rec.isReleasedByCall) {
 		renewer.Renew()

@@ -123,7 +123,7 @@ func (r *Reconciler) applyListing(found *listing) {
 // requestListing makes the next listing one of a log with at least minSize entries, and reads it unless the state does.
 func (r *Reconciler) requestListing(minSize int64) {
 	r.minLogSize = max(r.minLogSize, minSize)
-	if r.state == stateLive && !r.version3.isActive() {
+	if r.state == stateLive {
 		r.refreshListing()
 	}
 }

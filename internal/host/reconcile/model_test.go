@@ -63,8 +63,6 @@ type model struct {
 	refuse func(schema.Operation) *schema.Refusal
 	// onCommit, unless nil, follows each change.
 	onCommit func()
-	// isSenderMarked is the mark of state version 3.
-	isSenderMarked bool
 	// heartbeats has the time of each call, and deliveries that of each which the members have answered.
 	heartbeats, deliveries []time.Duration
 	// silentRankCount replicas drop heartbeats.
@@ -96,7 +94,7 @@ type modelLease struct {
 func newModel(t *testing.T) *model {
 	return &model{
 		Virtual: &sched.Virtual{Origin: time.Unix(1_800_000_000, 0)}, t: t, random: rand.New(rand.NewPCG(1, 2)),
-		stateVersion: incarnationVersion, logSize: 10, incarnations: map[string]*modelIncarnation{},
+		stateVersion: 4, logSize: 10, incarnations: map[string]*modelIncarnation{},
 		lifetime: 6 * time.Hour, sequences: map[schema.InstanceName]uint64{}, receipts: map[*schema.Request]*schema.Receipt{},
 	}
 }
@@ -298,8 +296,6 @@ func (m *model) applyOperation(operation schema.Operation) (refusal *schema.Refu
 		if refusal == nil {
 			refusal = m.openIncarnation(o)
 		}
-	case *schema.MarkHostUp, *schema.MarkSenderUp:
-		m.isSenderMarked = false
 	default:
 		fields := copyOperation(operation)
 		if description = strings.TrimSpace(description + " " + fields.name.Instance + " " + fields.address); refusal == nil {
@@ -334,12 +330,11 @@ func (m *model) openIncarnation(o *schema.OpenIncarnation) *schema.Refusal {
 
 func (m *model) changeRegistration(fields operationFields) *schema.Refusal {
 	endpoint, setsEndpoint := fields.getEffect()
-	isMonitored := fields.options != nil && (*fields.options).Get().IsMonitored
-	if hasIncarnations(m.stateVersion) && isMonitored || !hasIncarnations(m.stateVersion) && *fields.incarnation != 0 {
+	if fields.options != nil && (*fields.options).Get().IsMonitored {
 		return schema.Refuse(schema.Conflict, "the request is for another state version")
 	}
 	if *fields.incarnation == 0 {
-		if endpoint != nil && !isMonitored && m.stateVersion > 1 {
+		if endpoint != nil {
 			m.t.Errorf("the endpoint of %s follows no heartbeats", fields.name)
 		}
 		return nil
@@ -374,9 +369,6 @@ func (m *model) Watch(scope *sched.Scope, query names.Query, callback func(names
 	poll = func() {
 		scope.After(names.RefreshInterval, poll)
 		record := new(names.Record)
-		if query.Service != nametrie.IncarnationService && m.isSenderMarked {
-			record.Endpoints = []schema.Endpoint{{Address: "marked"}}
-		}
 		for _, current := range m.incarnations {
 			if query == names.GetIncarnationQuery(current.ID) {
 				record.Endpoints = []schema.Endpoint{*nametrie.IncarnationStatus{IsDown: current.Status != registry.Live, Revision: current.Revision}.MakeEndpoint(current.ID)}

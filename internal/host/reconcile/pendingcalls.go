@@ -142,11 +142,6 @@ func (r *Reconciler) resubmitCall(rec *record, pending *pendingCall, l *lane) {
 func (r *Reconciler) finalizeCall(scope *sched.Scope, rec *record, pending *pendingCall, finish func(error, func())) {
 	r.Cluster.GetHead(scope, func(head *schema.Head, err error) {
 		finish(err, func() {
-			if r.version3.isActive() { // It has no listing.
-				rec.removeCall(pending)
-				rec.isUncertain = true
-				return
-			}
 			pending.finalSize = head.Size
 			r.requestListing(head.Size)
 		})

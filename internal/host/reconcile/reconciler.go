@@ -125,7 +125,6 @@ type Reconciler struct {
 	signer     *heartbeat.Signer
 	heartbeats heartbeatTask
 	extensions extensionSchedule
-	version3   version3State
 }
 
 // New returns a Reconciler. With a Process, it starts to look for its predecessor.
@@ -251,7 +250,7 @@ func (r *Reconciler) GetStatus(name schema.InstanceName) Status {
 	}
 	target, hasTarget := r.getTarget(rec)
 	status := Status{IsUnhealthyRemoved: hasTarget && target != rec.desired, changedAt: max(rec.committedAt, r.enteredAt)}
-	status.IsSettled = hasTarget && r.state == stateLive && !r.isRefreshing && !r.version3.isMarked && r.isConverged(rec) && r.Now()-status.changedAt > names.MaxStaleness
+	status.IsSettled = hasTarget && r.state == stateLive && !r.isRefreshing && r.isConverged(rec) && r.Now()-status.changedAt > names.MaxStaleness
 	return status
 }
 

@@ -480,39 +480,6 @@ func TestUnhealthyEndpointIsRemovedAfterTheGrantHasEnded(t *testing.T) {
 	m.requireEntries("Deregister a")
 }
 
-func TestVersion3HostClearsItsMarkAndMovesToAnIncarnation(t *testing.T) {
-	m := newModel(t)
-	m.stateVersion = senderVersion
-	agent, program := m.startAgent("a=x", "b=x"), m.startProcess("")
-	m.startIdentity(program, "c", "x")
-	m.requireEntries("Register a x", "Register b x", "Issue c x")
-	agentSender, isAgentSending := agent.GetVersion3Sender()
-	if programSender, isProgramSending := program.GetVersion3Sender(); agentSender != 0 || programSender == 0 || !isAgentSending || !isProgramSending {
-		t.Fatalf("the senders are %v and %v, expected heartbeats of the host and of a program", agentSender, programSender)
-	}
-	stopProcess(program)
-	m.isSenderMarked = true
-	m.requireEntries("MarkHostUp")
-
-	m.stateVersion = incarnationVersion
-	if err := m.sendCall(agent, &schema.Register{Name: makeName("d"), Address: "x"}); err != nil {
-		t.Fatalf("the error of the first call after the raise is %v, expected none", err)
-	}
-	m.requireEntries(openEntry, "Register a x", "Register b x", "Register d x")
-	if _, isSending := agent.GetVersion3Sender(); isSending {
-		t.Error("the heartbeats of state version 3 continue")
-	}
-}
-
-func TestIdleVersion3HostNoticesTheRaise(t *testing.T) {
-	m := newModel(t)
-	m.stateVersion = senderVersion
-	m.startAgent("a=x")
-	m.skipEntries()
-	m.stateVersion = incarnationVersion
-	m.requireEntries(openEntry, "Register a x")
-}
-
 func TestRandomHistoriesConverge(t *testing.T) {
 	for seed := range uint64(250) {
 		m, addresses := newModel(t), map[string]string{}

@@ -190,7 +190,7 @@ func (r *Reconciler) getTarget(rec *record) (target *Endpoint, hasTarget bool) {
 	case rec.intent == intentUndeclared:
 		return nil, r.isComplete && !r.isInGracePeriod && !r.keepsUndeclaredInstance(rec)
 	default:
-		if rec.desired != nil && rec.desired.Options.IsUnhealthy && (rec.isUnhealthyRefused || r.version3.lacksOptions()) {
+		if rec.desired != nil && rec.desired.Options.IsUnhealthy && rec.isUnhealthyRefused {
 			return nil, true
 		}
 		return rec.desired, true

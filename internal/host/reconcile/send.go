@@ -64,11 +64,8 @@ func (f operationFields) getEffect() (endpoint *Endpoint, setsEndpoint bool) {
 // bindOperation returns a copy of operation that belongs to the incarnation.
 func (r *Reconciler) bindOperation(operation schema.Operation) schema.Operation {
 	fields := copyOperation(operation)
-	if !r.version3.isActive() {
-		*fields.incarnation = r.id
-	}
+	*fields.incarnation = r.id
 	if endpoint, _ := fields.getEffect(); endpoint != nil {
-		r.version3.addSender(&endpoint.Options)
 		if *fields.options = &endpoint.Options; endpoint.Options.Equal(nil) {
 			*fields.options = nil
 		}
@@ -194,7 +191,7 @@ func (c *call) start() {
 }
 
 func (c *call) submitOperation() {
-	q, stateScope, sentVersion := new(request), c.stateScope, c.version3.stateVersion
+	q, stateScope := new(request), c.stateScope
 	c.send(func(head *schema.Head) schema.Operation {
 		if stateScope.Err() != nil {
 			return nil
@@ -209,7 +206,7 @@ func (c *call) submitOperation() {
 		}
 		bound := c.bindOperation(operation)
 		if deregister, isDeregister := bound.(*schema.Deregister); isDeregister {
-			deregister.KeepsInstance = deregister.Incarnation != 0 // The program asks for the removal of a command's endpoint too.
+			deregister.KeepsInstance = true // The program asks for the removal of a command's endpoint too.
 		}
 		return bound
 	}, func(receipt *schema.Receipt, err error) {
@@ -224,7 +221,7 @@ func (c *call) submitOperation() {
 			}
 			c.start()
 		} else {
-			c.retryIfVersion3HasEnded(c.scope, sentVersion, err, c.start, func() { c.finish(receipt, err) })
+			c.finish(receipt, err)
 		}
 	})
 }

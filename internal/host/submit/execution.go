@@ -43,13 +43,13 @@ func (e *execution) startAttempt(head *schema.Head) {
 	if signers == nil {
 		signers = []ed25519.PrivateKey{e.GetHostKey()}
 	}
-	request, err := e.buildRequest(head, adaptToStateVersion(operation, head), cmp.Or(e.request.Validity, e.config.Validity), signers)
+	request, err := e.buildRequest(head, operation, cmp.Or(e.request.Validity, e.config.Validity), signers)
 	if err != nil {
 		e.done(nil, err)
 		return
 	}
 	issue, isShared := operation.(*schema.Issue)
-	isShared = isShared && len(signers) == 1 && head.Seal.StateVersion >= 2
+	isShared = isShared && len(signers) == 1
 	sendSigned := func() {
 		e.sendUntilFinal(head, request, signers, func(result *Result, err error) {
 			if isShared {
@@ -166,7 +166,7 @@ func isPrunedCommit(err error) bool {
 func selectRoute(operation schema.Operation) peers.Route {
 	switch operation.(type) {
 	case *schema.Issue, *schema.Register, *schema.Deregister, *schema.Release, *schema.Enroll, *schema.RotateHostKey,
-		*schema.IssueJWT, *schema.RenewEnrolment, *schema.OpenIncarnation, *schema.MarkHostUp, *schema.MarkSenderUp:
+		*schema.IssueJWT, *schema.RenewEnrolment, *schema.OpenIncarnation:
 		return peers.ViaRelays
 	default:
 		return peers.Direct
@@ -201,14 +201,4 @@ func encodeRequest(request *schema.Request) ([]byte, error) {
 		return nil, invalid.Errorf("encode request: %w", err)
 	}
 	return encoded, nil
-}
-
-// adaptToStateVersion returns operation without the fields that the state version of head lacks.
-func adaptToStateVersion(operation schema.Operation, head *schema.Head) schema.Operation {
-	if issue, isIssue := operation.(*schema.Issue); isIssue && head.Seal.StateVersion == 1 {
-		adapted := *issue
-		adapted.AcceptsTerms = false
-		return &adapted
-	}
-	return operation
 }

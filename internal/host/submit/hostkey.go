@@ -95,13 +95,10 @@ func renewWhileIdle(e *env.Env, scope *sched.Scope, renewAt time.Duration, takeC
 
 func (s *Submitter) renewEnrolment(scope *sched.Scope) {
 	callScope := scope.WithTimeout(enrolmentPollInterval / 2)
-	s.Execute(callScope, Request{IsRepeated: true, Build: func(head *schema.Head) schema.Operation {
-		if head.Seal.StateVersion == 1 {
-			return nil
-		}
+	s.Execute(callScope, Request{IsRepeated: true, Build: func(*schema.Head) schema.Operation {
 		return &schema.RenewEnrolment{}
 	}}, func(_ *Result, err error) {
-		if callScope.Close(); err != nil && !errors.Is(err, ErrObsolete) && scope.Err() == nil {
+		if callScope.Close(); err != nil && scope.Err() == nil {
 			s.env.Logger.Warn("cannot renew the host's enrolment", "error", err)
 		}
 	})

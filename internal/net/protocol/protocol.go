@@ -28,10 +28,10 @@ const (
 // A Message is a call or a reply.
 type Message wire.Message
 
-// Released programs have used the codes 8, 9, 11, 20, 135 and 136, which are not used again.
+// Released programs have used the codes 7, 8, 9, 11, 20, 135 and 136, which are not used again.
 var messages = wire.NewUnion(map[uint8]Message{
 	1: &GetChain{}, 2: &GetStatus{}, 3: &Submit{}, 4: &Sync{}, 5: &GetReceipt{},
-	6: &GetConsistency{}, 7: &GetRevocationListV3{}, 10: &Cancel{},
+	6: &GetConsistency{}, 10: &Cancel{},
 	12: &Hedge{}, 13: &GetKeyAccounts{}, 14: &Run{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
 	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
@@ -141,7 +141,7 @@ func (*Cancel) Wire(*wire.Codec) {}
 // Accepted says that a Submit is queued.
 type Accepted struct{}
 
-// Wire implements wire.Message. Programs of state version 3 expect a duration, and ignore it.
+// Wire implements wire.Message. The duration is unused.
 func (*Accepted) Wire(c *wire.Codec) { schema.WireDuration(c, new(time.Duration)) }
 
 // Committed answers Submit, GetReceipt and GetRevocationList.

@@ -12,6 +12,8 @@ import (
 const (
 	alpnStateVersionPrefix  = "septet-state/"
 	unannouncedStateVersion = 3
+	// minClientStateVersion is that of the earliest release whose calls are served, whatever the version of the log.
+	minClientStateVersion = 4
 )
 
 var alpnStateVersion = alpnStateVersionPrefix + strconv.Itoa(schema.LatestStateVersion)
@@ -30,9 +32,14 @@ func parseStateVersion(protocols []string) uint16 {
 // CheckStateVersion refuses a client whose program does not implement the log's stateVersion, and so could
 // misread the replies. The refusal is temporary, so that the client keeps its credentials and its enrolment.
 func (c *Conn) CheckStateVersion(stateVersion uint16) *schema.Refusal {
-	if c.stateVersion >= stateVersion {
+	const advice = "upgrade it (docs/upgrade.md: relays first, then agents, commands and Go programs)"
+	switch {
+	case c.stateVersion < stateVersion:
+		return schema.Refuse(schema.Unavailable, "the cluster has state version %d, and this program implements at most %d; %s", stateVersion, c.stateVersion, advice)
+	case c.stateVersion < minClientStateVersion:
+		return schema.Refuse(schema.Unavailable, "the server needs a program of state version %d or later, and this program implements at most %d; %s",
+			minClientStateVersion, c.stateVersion, advice)
+	default:
 		return nil
 	}
-	return schema.Refuse(schema.Unavailable, "the cluster has state version %d, and this program implements at most %d; "+
-		"upgrade it (docs/upgrade.md: relays first, then agents, commands and Go programs)", stateVersion, c.stateVersion)
 }

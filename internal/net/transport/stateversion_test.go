@@ -13,13 +13,13 @@ func TestClientIsRefusedAboveTheStateVersionThatItOffers(t *testing.T) {
 	t.Parallel()
 	n, service := newEchoNode(t)
 	startNodes(n)
-	for offer, expected := range map[string]uint16{"none": 3, "septet-state/x": 3, "septet-state/65536": 3, "septet-state/2": 2, "septet-state/900": 900} {
+	for offer, expected := range map[string]uint16{"none": 3, "septet-state/x": 3, "septet-state/65536": 3, "septet-state/4": 4, "septet-state/900": 900} {
 		config := newTLSConfig(alpnClient, nil, checkOptionalCertificate)
 		config.NextProtos = append(config.NextProtos, offer)
 		testutil.RequireNoError(t, tls.Client(n.dialWithoutTLS(), config).Handshake())
 		conn := <-service.accepted
-		if refusal := conn.CheckStateVersion(expected); refusal != nil {
-			t.Errorf("the offer %s is refused at state version %d: %v", offer, expected, refusal)
+		if refusal := conn.CheckStateVersion(expected); (refusal != nil) != (expected < minClientStateVersion) {
+			t.Errorf("the offer %s gives %v at state version %d, expected a refusal only below %d", offer, refusal, expected, minClientStateVersion)
 		}
 		if refusal := conn.CheckStateVersion(expected + 1); refusal == nil || !strings.Contains(refusal.Reason, "upgrade") {
 			t.Errorf("the offer %s gives %v at state version %d, expected a refusal that names the upgrade", offer, refusal, expected+1)

@@ -131,11 +131,6 @@ func (d *Detector) GetStats() Stats {
 	return Stats{len(d.tracker.hosts), d.suspicions[d.self].Indexes.Len(), d.tracker.rowCount, d.tracker.hasUncertainDeadline(now) || d.getExtraTimeout(now) > 0}
 }
 
-// HearsHosts reports whether the heartbeats of incarnations show that the cluster is not cut off from the hosts.
-func (d *Detector) HearsHosts() bool {
-	return len(d.tracker.hosts) > 0 && d.config.Scheduler.Now() >= d.isolatedUntil
-}
-
 // PeerLimits bounds the bytes that each peer makes a detector process.
 type PeerLimits map[schema.MemberID]*rate.Limiter
 

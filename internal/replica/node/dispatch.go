@@ -78,7 +78,7 @@ func (n *Node) dispatchWithinGeneration(from *peers.Peer, message peermsg.Messag
 	case *peermsg.Liveness:
 		return n.liveness.Receive(from.ID, message.Payload)
 	case *peermsg.LivenessV3:
-		return n.livenessV3.Receive(from.ID, message.Payload)
+		return nil
 	case *peermsg.FetchEvidence:
 		n.evidence.ServeFile(from, message)
 	case *peermsg.Evidence:

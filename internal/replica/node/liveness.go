@@ -10,7 +10,6 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/liveness"
-	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
@@ -19,7 +18,7 @@ import (
 const minColumnCost = 512
 
 func (n *Node) startLiveness() {
-	config := liveness.Config{
+	n.liveness = liveness.Start(liveness.Config{
 		Scheduler: n.scheduler, Logger: n.logger, Random: n.config.Random, Genesis: n.chain.GenesisHash(),
 		GetView: n.committer.GetView, Submit: n.frontend.SubmitOwn,
 		GetSigningKey:        func() ed25519.PrivateKey { return n.keys.Signing },
@@ -30,12 +29,7 @@ func (n *Node) startLiveness() {
 			n.peers.SendOn(transport.LaneBulk, to, &peermsg.Liveness{Payload: payload})
 		},
 		SendUrgent: func(to schema.MemberID, payload []byte) { n.peers.Send(to, &peermsg.Liveness{Payload: payload}) },
-	}
-	n.liveness = liveness.Start(config)
-	config.Send = func(to schema.MemberID, payload []byte) {
-		n.peers.SendOn(transport.LaneBulk, to, &peermsg.LivenessV3{Payload: payload})
-	}
-	n.livenessV3 = livenessv3.Start(config, n.liveness.HearsHosts)
+	})
 }
 
 func (s *Session) forwardHeartbeat(call *protocol.Heartbeat, reply func(protocol.Message)) *schema.Refusal {

@@ -24,7 +24,6 @@ import (
 	"github.com/lomafreight/septet/internal/replica/ingress"
 	"github.com/lomafreight/septet/internal/replica/keystore"
 	"github.com/lomafreight/septet/internal/replica/liveness"
-	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/ordering"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/peers"
@@ -108,7 +107,6 @@ type Node struct {
 	renewer     renewal.Renewer
 	names       *names.Server
 	liveness    *liveness.Detector
-	livenessV3  *livenessv3.Detector
 
 	startup         startup
 	recovery        recovery.Participant
@@ -264,10 +262,9 @@ func (n *Node) newNameServer() *names.Server {
 		ProveConsistency: func(oldSize, newSize int64) (schema.Proof, error) {
 			return n.ledger.Log.ProveConsistency(oldSize, newSize)
 		},
-		Send:         func(to schema.MemberID, payload []byte) { n.peers.Send(to, &peermsg.Freshness{Payload: payload}) },
-		OnPeerAhead:  func(peer schema.MemberID, _ int64) { n.announceTo(peer) },
-		OnHeartbeats: n.livenessV3.RecordHeartbeats,
-		IsCongested:  n.config.Network.IsCongested,
+		Send:        func(to schema.MemberID, payload []byte) { n.peers.Send(to, &peermsg.Freshness{Payload: payload}) },
+		OnPeerAhead: func(peer schema.MemberID, _ int64) { n.announceTo(peer) },
+		IsCongested: n.config.Network.IsCongested,
 	})
 }
 

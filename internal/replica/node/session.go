@@ -152,8 +152,6 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		return n.revocations.ServePage(call, reply)
 	case *protocol.GetRSASignature:
 		return n.revocations.ServeRSASignature(call, reply)
-	case *protocol.GetRevocationListV3:
-		return n.revocations.ServeVersion3Query(string(s.client.GetAccount()), call, reply)
 	default:
 		return schema.Refuse(schema.Malformed, "%T is not a call", call)
 	}

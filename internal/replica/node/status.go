@@ -74,7 +74,7 @@ func (n *Node) Stats() Stats {
 	stateTimes["window"], stateTimes["signing"] = n.frontend.GetWindowTimes(), issuerStats.BulkTimes
 	return Stats{
 		Counters: counters, Voters: n.peers.CountVoters(), Quorum: n.chain.Latest().Quorum(),
-		Latency: n.frontend.GetLatency(), Issuer: issuerStats, StateTimes: stateTimes, Names: n.names.Stats(), Hosts: n.livenessV3.AddStats(n.liveness.GetStats()), Log: n.ledger.Log.Stats(),
+		Latency: n.frontend.GetLatency(), Issuer: issuerStats, StateTimes: stateTimes, Names: n.names.Stats(), Hosts: n.liveness.GetStats(), Log: n.ledger.Log.Stats(),
 		RevocationListExpiry: n.getRevocationListExpiry(), DamagedFileCount: n.ledger.CountDamagedFiles() + n.diskHealth.restoreCount,
 	}
 }
@@ -100,7 +100,7 @@ func (n *Node) Status() protocol.Status {
 	}
 	status.Phase, status.WaitingFor = n.getPhase()
 	status.RSARoots, status.RevocationListsWithheldUntil = n.reportRSARoots(), view.FindWithholdingEnd()
-	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines() || n.livenessV3.IsAdoptingDeadlines()
+	status.Backfill, status.IsAdoptingDeadlines = n.syncer.GetBackfillStatus(), n.liveness.IsAdoptingDeadlines()
 	status.Margin, status.Impairments, status.ImpairmentCauses = n.assessHealth().Margin(), n.getImpairments(), n.listImpairmentCauses()
 	if n.config.CountRecoveryConnections != nil {
 		status.Recovery = n.config.CountRecoveryConnections()

@@ -221,7 +221,7 @@ type Liveness struct{ Payload []byte }
 // Wire implements wire.Message.
 func (m *Liveness) Wire(c *wire.Codec) { c.Bytes(&m.Payload, maxPayloadLength) }
 
-// LivenessV3 carries a message of package livenessv3.
+// LivenessV3 is ignored. Replicas of release 717bba9d send it about the endpoints of state versions 2 and 3.
 type LivenessV3 Liveness
 
 // Wire implements wire.Message.

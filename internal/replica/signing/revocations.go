@@ -61,7 +61,6 @@ type RevocationCache struct {
 	isRestored bool
 	currency   listCurrency
 	waiters    publication.Waiters
-	version3   version3Patches
 	rsa        rsaLists
 }
 

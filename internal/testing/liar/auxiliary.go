@@ -46,7 +46,7 @@ var auxiliaryBehaviours = map[string]*behaviour{
 
 	"withhold-heartbeats": {
 		summary: "send heartbeats to just enough members for a quorum",
-		onSend:  joinHooks(forLiveness((*Liar).withholdColumn), forMessage((*Liar).withholdNonces)),
+		onSend:  forLiveness((*Liar).withholdColumn),
 	},
 	"rotate-heartbeats": {
 		summary: "send heartbeats to just enough members for a quorum, and to other ones every 11 s",
@@ -54,15 +54,15 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	},
 	"strip-heartbeats": {
 		summary: "forward heartbeats altered, or not at all",
-		onSend:  joinHooks(forLiveness((*Liar).alterColumn), forMessage((*Liar).stripNonces)),
+		onSend:  forLiveness((*Liar).alterColumn),
 	},
 	"replay-heartbeats": {
 		summary: "repeat and redate heartbeats for a minute",
-		onSend:  joinHooks(forLiveness((*Liar).replayColumn), forMessage((*Liar).replayNonces)), onReceive: forMessage((*Liar).replayNonces),
+		onSend:  forLiveness((*Liar).replayColumn),
 	},
 	"accuse-hosts": {
 		summary: "suspect and vote against every host",
-		onSend:  dropVotes, onReceive: joinHooks(forLiveness((*Liar).accuseIncarnations), forMessage((*Liar).accuseSenders)),
+		onSend:  dropVotes, onReceive: forLiveness((*Liar).accuseIncarnations),
 	},
 	"shield-hosts": {summary: "suspect and vote against no host", onSend: dropVotes},
 	"expiring-votes": {

@@ -15,7 +15,6 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
 	"github.com/lomafreight/septet/internal/replica/liveness"
-	"github.com/lomafreight/septet/internal/replica/livenessv3"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
@@ -63,9 +62,6 @@ func buildLargestMessages() map[string]payloadSource {
 	}, func(m pbft.Message) peermsg.Message { return wrapConsensus(futureEpoch, m) })
 	addSources(sources, issuer.Messages.NewVariants(), func(m issuer.Message) peermsg.Message {
 		return &peermsg.Signing{Payload: issuer.Messages.Marshal(m)}
-	})
-	addSources(sources, livenessv3.Messages.NewVariants(), func(m wire.Message) peermsg.Message {
-		return &peermsg.LivenessV3{Payload: livenessv3.Messages.Marshal(m)}
 	})
 	addSources(sources, liveness.Messages.NewVariants(), func(m wire.Message) peermsg.Message {
 		return &peermsg.Liveness{Payload: liveness.Messages.Marshal(m)}

@@ -33,14 +33,14 @@ func forLiveness[T wire.Message](hook func(*Liar, *packet, T) bool) packetHook {
 }
 
 // dropVotes drops every message of the detectors but heartbeats and their acknowledgements.
-var dropVotes = joinHooks(dropMessage[*peermsg.LivenessV3], forLiveness(func(_ *Liar, p *packet, message wire.Message) bool {
+var dropVotes = forLiveness(func(_ *Liar, p *packet, message wire.Message) bool {
 	switch message.(type) {
 	case *heartbeat.Column, *heartbeat.ColumnAcks:
 		return false
 	default:
 		return p.drop()
 	}
-}))
+})
 
 // isSpareMember reports whether a quorum exists without the honest member peer. Each turn spares the next ones.
 func (l *Liar) isSpareMember(peer schema.MemberID, turn int) bool {

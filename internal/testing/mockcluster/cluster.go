@@ -2,7 +2,7 @@
 // clients that need replicas to misbehave on demand.
 //
 // It uses the production transport and name server, and signs with package verifytest. It has no
-// consensus and authorizes every request.
+// consensus, authorizes every request, and marks no incarnation down.
 package mockcluster
 
 import (
@@ -20,9 +20,9 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/internal/state/registry"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify/verifytest"
@@ -43,8 +43,11 @@ type Cluster struct {
 	replicas map[schema.MemberID]*replica
 
 	// The remaining fields belong to the loop.
-	log            *verifytest.Log
-	nameTrie       trie.Trie
+	log      *verifytest.Log
+	nameTrie trie.Trie
+	// records is the state trie, which has only the records of package registry.
+	records        trie.Trie
+	incarnations   map[schema.IncarnationID]*registry.Incarnation
 	committed      map[schema.Hash]logged
 	sequences      map[schema.InstanceName]uint64
 	datacenters    map[schema.PublicKey]string
@@ -52,6 +55,7 @@ type Cluster struct {
 	// revocationLists holds every CRL by its number.
 	revocationLists    map[int64]crl.Parts
 	omitsAnnouncements bool
+	openCount          int
 }
 
 // logged is an entry's index and the DER that the CA key signed for it.
@@ -88,7 +92,7 @@ func Start(t testing.TB, certificateLifetime time.Duration) *Cluster {
 	c := &Cluster{
 		t: t, loop: sched.NewLoop(), replicas: make(map[schema.MemberID]*replica), committed: make(map[schema.Hash]logged),
 		sequences: make(map[schema.InstanceName]uint64), datacenters: make(map[schema.PublicKey]string),
-		revocationLists: map[int64]crl.Parts{},
+		revocationLists: map[int64]crl.Parts{}, incarnations: map[schema.IncarnationID]*registry.Incarnation{},
 	}
 	var listeners []net.Listener
 	c.log = verifytest.NewLog(MemberCount, func(genesis *schema.Genesis) {
@@ -100,6 +104,7 @@ func Start(t testing.TB, certificateLifetime time.Duration) *Cluster {
 		}
 	})
 	c.GenesisHash = c.log.Chain.GenesisHash()
+	c.log.StateVersion = schema.LatestStateVersion
 	c.log.PublishAuthority()
 	c.appendRevocationList()
 	for i, listener := range listeners {
@@ -151,9 +156,9 @@ func (c *Cluster) CountCalls(example protocol.Message, ids ...schema.MemberID) (
 	return count
 }
 
-// CountRequests returns the number of requests in the log.
+// CountRequests returns the number of requests in the log, without those that open an incarnation.
 func (c *Cluster) CountRequests() (count int) {
-	c.runOnLoop(func() { count = len(c.committed) })
+	c.runOnLoop(func() { count = len(c.committed) - c.openCount })
 	return count
 }
 
@@ -260,7 +265,6 @@ func (c *Cluster) handleCall(id schema.MemberID, conn *transport.Conn, session *
 
 func (c *Cluster) newNameServer(id schema.MemberID) *names.Server {
 	return names.NewServer(names.ServerConfig{
-		OnHeartbeats:     func([]heartbeat.Heartbeat) {},
 		Scheduler:        c.loop,
 		GetSigningDomain: func() schema.Hash { return c.log.Chain.GetSigningDomain() },
 		Self:             func() schema.MemberID { return id },

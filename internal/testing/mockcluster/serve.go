@@ -57,6 +57,10 @@ func (c *Cluster) serveCall(id schema.MemberID, session *names.Session, message 
 		reply(c.newCommitted(logged{index: call.Index}))
 	case *protocol.GetConsistency:
 		reply(&protocol.ConsistencyReply{Proof: c.log.ProveConsistency(call.OldSize, call.NewSize)})
+	case *protocol.GetRegistrations:
+		reply(c.proveRegistrations(call))
+	case *protocol.Heartbeat:
+		reply(c.acknowledgeHeartbeat(call))
 	case *protocol.GetRevocationList:
 		reply(c.buildListReply(call.Query))
 	case *protocol.Sync:
@@ -104,37 +108,47 @@ func (c *Cluster) submit(encoded []byte) protocol.Message {
 // apply updates the name trie. It returns false if the request is superseded.
 func (c *Cluster) apply(request *schema.Request) bool {
 	endpoint, isRemoval := schema.Endpoint{Datacenter: c.datacenters[request.Author]}, false
+	var options *schema.EndpointOptions
 	switch operation := request.Operation.(type) {
 	case *schema.Issue:
-		endpoint.InstanceName, endpoint.Address = operation.Name, operation.Address
+		endpoint.InstanceName, endpoint.Address, options = operation.Name, operation.Address, operation.Options
 	case *schema.Register:
-		endpoint.InstanceName, endpoint.Address = operation.Name, operation.Address
+		endpoint.InstanceName, endpoint.Address, options = operation.Name, operation.Address, operation.Options
 	case *schema.Deregister:
 		endpoint.InstanceName, isRemoval = operation.Name, true
+	case *schema.OpenIncarnation:
+		return c.openIncarnation(request.Author, operation)
 	case *schema.Enroll:
 		c.datacenters[operation.HostKey] = operation.Datacenter
 		return true
 	default:
+		c.updateRegistration(request.Operation)
 		return true
 	}
 	if request.Sequence <= c.sequences[endpoint.InstanceName] {
 		return false
 	}
 	c.sequences[endpoint.InstanceName] = request.Sequence
+	c.updateRegistration(request.Operation)
+	if !isRemoval && endpoint.Address == "" {
+		return true
+	}
+	member, withdrawn := &nametrie.Leaf{Endpoint: endpoint}, &nametrie.Leaf{Endpoint: endpoint, Section: nametrie.Section{Kind: nametrie.Withdrawn}}
 	editor := c.nameTrie.Edit()
-	if isRemoval {
-		editor.Delete(nametrie.Key(endpoint.InstanceName))
-	} else if endpoint.Address != "" {
-		editor.Set(nametrie.Key(endpoint.InstanceName), wire.Marshal(&endpoint))
+	editor.Delete(member.GetKey())
+	editor.Delete(withdrawn.GetKey())
+	if options.Get().IsUnhealthy {
+		editor.Set(withdrawn.GetKey(), wire.Marshal(withdrawn))
+	} else if !isRemoval {
+		editor.Set(member.GetKey(), wire.Marshal(member))
 	}
 	c.nameTrie = editor.Commit()
 	return true
 }
 
-// AddLargeService commits endpoints under state version 2, as members and in the sections of their datacenters.
-// With further sections, which get local ones too, it needs version 4.
+// AddLargeService commits endpoints as members and in the sections of their datacenters. Further sections get local ones too.
 func (c *Cluster) AddLargeService(endpoints []schema.Endpoint, sections ...nametrie.Section) {
-	c.EditLog(func(log *verifytest.Log) {
+	c.EditLog(func(*verifytest.Log) {
 		editor := c.nameTrie.Edit()
 		for _, endpoint := range endpoints {
 			for _, section := range append(sections, nametrie.Section{}) {
@@ -143,10 +157,7 @@ func (c *Cluster) AddLargeService(endpoints []schema.Endpoint, sections ...namet
 				}
 			}
 		}
-		c.nameTrie, log.StateVersion = editor.Commit(), 2
-		if len(sections) > 0 {
-			log.StateVersion = 4
-		}
+		c.nameTrie = editor.Commit()
 	})
 }
 
@@ -171,7 +182,7 @@ func (c *Cluster) OmitAnnouncements() {
 }
 
 func (c *Cluster) commit() {
-	c.log.NameRoot = c.nameTrie.Root()
+	c.log.NameRoot, c.log.StateRoot = c.nameTrie.Root(), c.records.Root()
 	head := c.log.Commit()
 	for _, r := range c.replicas {
 		r.names.SetHead(head, c.nameTrie)

@@ -15,7 +15,6 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/calling"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
@@ -64,9 +63,6 @@ type Faults struct {
 
 // A Replica is one member. Its fields inject faults.
 type Replica struct {
-	// Heartbeats holds all that the replica has received.
-	Heartbeats []heartbeat.Heartbeat
-
 	Faults
 	ID     schema.MemberID
 	Server *names.Server
@@ -87,7 +83,6 @@ func NewCluster(scheduler sched.Scheduler, delay time.Duration, edits ...func(*n
 	for _, member := range c.Log.Chain.Latest().Members {
 		replica := &Replica{ID: member.ID}
 		config := names.ServerConfig{
-			OnHeartbeats:     func(received []heartbeat.Heartbeat) { replica.Heartbeats = append(replica.Heartbeats, received...) },
 			Scheduler:        scheduler,
 			GetSigningDomain: c.Log.Chain.GetSigningDomain,
 			Self:             func() schema.MemberID { return replica.ID },

@@ -18,7 +18,7 @@ type Agent struct {
 	*Client
 	// Name is that of its host, and Service that of all its instances.
 	Name, Service string
-	// OpenCount counts the requests with which it has opened an incarnation or cleared a mark.
+	// OpenCount counts the requests with which it has opened an incarnation.
 	OpenCount int
 
 	preferred  []*Replica
@@ -46,8 +46,7 @@ func (a *Agent) StartProcess(process string, addresses map[string]string) *Agent
 	started.Client = a.cluster.StartClient(host.Config{HostKey: a.Key, Chain: a.chain, Process: process})
 	started.Prefer(a.preferred...)
 	started.Submitter.Commits.Subscribe(func(result *submit.Result) {
-		switch result.Request.Operation.(type) {
-		case *schema.OpenIncarnation, *schema.MarkHostUp, *schema.MarkSenderUp:
+		if _, isOpen := result.Request.Operation.(*schema.OpenIncarnation); isOpen {
 			started.OpenCount++
 		}
 	})

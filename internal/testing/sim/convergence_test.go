@@ -177,7 +177,7 @@ func TestNamesConvergeToWhatLiveProcessesWant(t *testing.T) {
 }
 
 func TestRestartOrReturnWithUnchangedInstancesCostsOneEntry(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 2)
+	cluster, agents := bootAgents(t, 2)
 	addresses := map[string]string{"a": "10.0.0.2:1", "b": "10.0.0.2:2", "c": "10.0.0.2:3"}
 	agent := agents[0].StartProcess("agent", addresses)
 	agents[0].Crash()
@@ -195,7 +195,7 @@ func TestRestartOrReturnWithUnchangedInstancesCostsOneEntry(t *testing.T) {
 }
 
 func TestInstanceOfADeadHostMovesAndStaysMoved(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 2)
+	cluster, agents := bootAgents(t, 2)
 	holder, taker := agents[0], agents[1]
 	holder.IsCutOff = true
 	taker.SetAddress(holder.Name, "10.0.0.2:1", false)
@@ -208,34 +208,11 @@ func TestInstanceOfADeadHostMovesAndStaysMoved(t *testing.T) {
 	}
 }
 
-func TestEndpointsSurviveTheRaiseToVersion4AndDeadOnesLeave(t *testing.T) {
-	cluster, agents := bootAgents(t, 3, 3)
-	program := agents[1].StartProcess("", map[string]string{"program": "10.0.0.2:1"})
-	require(t, program.WaitUntilRegistered())
-	require(t, cluster.RunFor(5*time.Second))
-	agents[0].Crash()
-	parameters, diedAt := cluster.Genesis.Parameters, cluster.Now()
-	parameters.StateVersion = 4
-	require(t, agents[2].Administer(&schema.SetParameters{Parameters: parameters}))
-	expected := map[string]string{agents[1].Name: agentAddress, agents[2].Name: agentAddress, "program": "10.0.0.2:1"}
-	for ; cluster.Now() < diedAt+90*time.Second; require(t, cluster.RunFor(100*time.Millisecond)) {
-		actual := listMembers(cluster)
-		if cluster.Now() < diedAt+withdrawalTimeout {
-			delete(actual, agents[0].Name)
-		}
-		if !maps.Equal(actual, expected) {
-			t.Fatalf("%v after the raise the members are %v, expected %v", cluster.Now()-diedAt, actual, expected)
-		}
-	}
-	program.Crash()
-	waitForMembers(t, cluster, withdrawalTimeout, agents[1:]...)
-}
-
 func TestNamesConvergeAfterARecoveryHasLostIncarnations(t *testing.T) {
 	t.Parallel()
-	for _, keptVersion := range []uint16{3, schema.LatestStateVersion} {
+	for _, keptVersion := range []uint16{4, schema.LatestStateVersion} {
 		t.Run(fmt.Sprint("version ", keptVersion), func(t *testing.T) {
-			cluster, agents := bootAgents(t, keptVersion, 4)
+			cluster, agents := bootAgentsAtVersion(t, keptVersion, 4)
 			changed, restarted, dead, taker := agents[0], agents[1], agents[2], agents[3]
 			changed.SetAddress("removed", "10.0.0.2:1", false)
 			require(t, changed.WaitUntilRegistered())

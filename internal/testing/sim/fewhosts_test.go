@@ -9,7 +9,6 @@ import (
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/replica/liveness"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
-	"github.com/lomafreight/septet/schema"
 )
 
 // requireWithdrawal crashes the dead agents, and requires that they leave their service within withdrawalTimeout.
@@ -25,7 +24,7 @@ func requireWithdrawal(t *testing.T, cluster *Cluster, dead []*Agent) {
 }
 
 func TestDeadHostsLeaveIfFewerThanAFifthAreAlive(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 6)
+	cluster, agents := bootAgents(t, 6)
 	require(t, cluster.RunFor(10*time.Second))
 	requireWithdrawal(t, cluster, agents[1:])
 	requireNeverMarked(t, cluster, agents[0])
@@ -33,7 +32,7 @@ func TestDeadHostsLeaveIfFewerThanAFifthAreAlive(t *testing.T) {
 
 // A third of the hosts live. Each liar forwards the heartbeats of one, and omits two other members, which so hear a sixth.
 func TestLiarsDelayNoMarkIfMostHostsAreDead(t *testing.T) {
-	cluster, dead := bootAgents(t, schema.LatestStateVersion, 4)
+	cluster, dead := bootAgents(t, 4)
 	liars := cluster.Replicas[:2]
 	for _, forwarder := range liars {
 		host, err := cluster.EnrolHost("behind-"+forwarder.Name, "web", forwarder)
@@ -63,7 +62,7 @@ func TestLiarsDelayNoMarkIfMostHostsAreDead(t *testing.T) {
 func TestFirstHostThatReturnsAfterACutOrAnOutageMarksNoOther(t *testing.T) {
 	for name, hasOutage := range map[string]bool{"cut": false, "outage": true} {
 		t.Run(name, func(t *testing.T) {
-			cluster, agents := bootAgents(t, schema.LatestStateVersion, 6)
+			cluster, agents := bootAgents(t, 6)
 			require(t, cluster.RunFor(10*time.Second))
 			for _, agent := range agents[1:] {
 				agent.IsCutOff = true
@@ -85,7 +84,7 @@ func TestFirstHostThatReturnsAfterACutOrAnOutageMarksNoOther(t *testing.T) {
 }
 
 func TestCutOfAllHostsButTheRelayMarksNone(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 0)
+	cluster, agents := bootAgents(t, 0)
 	_, err := cluster.StartRelays(0)
 	require(t, err)
 	for number := range 6 {

@@ -11,7 +11,7 @@ import (
 // The successor's heartbeats keep the whole incarnation live, and it cannot remove the endpoint without an adoption.
 // See journal/bugs/endpoints/successor-keeps-removed-endpoint.md.
 func TestKnownBugSuccessorThatCannotAdoptKeepsARemovedEndpoint(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 2)
+	cluster, agents := bootAgents(t, 2)
 	agents[0].Crash()
 	agents[0].StartProcess("agent", nil).DropsReply = dropListingsAfter(0)
 	require(t, cluster.RunFor(time.Minute))

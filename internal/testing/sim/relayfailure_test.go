@@ -193,7 +193,7 @@ func TestHeartbeatsDialNoReplicaThatDeclines(t *testing.T) {
 
 // Such replicas ignore a ticket too, so only the answers to probes keep a host from dialling them.
 func TestHostAsksReplicasOfStateVersion4WithProbes(t *testing.T) {
-	cluster, _ := bootAgents(t, 4, 0)
+	cluster, _ := bootAgentsAtVersion(t, 4, 0)
 	_, err := cluster.StartRelays(0, 0, 0)
 	require(t, err)
 	agent := startAgent(t, cluster, "h0")

@@ -17,7 +17,7 @@ import (
 
 // bootAgentsBehindRelays returns an idle cluster with three relays, and three agents that use them.
 func bootAgentsBehindRelays(t *testing.T) (cluster *Cluster, agents []*Agent) {
-	cluster, _ = bootAgents(t, schema.LatestStateVersion, 0)
+	cluster, _ = bootAgents(t, 0)
 	_, err := cluster.StartRelays(0, 0, 0)
 	require(t, err)
 	for number := range 3 {
@@ -113,7 +113,7 @@ func TestOverloadedMembersMarkOnlyTheDeadHostAfterTheirRestart(t *testing.T) {
 				if hasRelays {
 					cluster, agents = bootAgentsBehindRelays(t)
 				} else {
-					cluster, agents = bootAgents(t, schema.LatestStateVersion, 3)
+					cluster, agents = bootAgents(t, 3)
 				}
 				cluster.DropsDatagrams, cluster.HeartbeatDelay = true, delay
 				crashAll(cluster.Replicas...)
@@ -147,7 +147,7 @@ func TestHostsLeaveARelayThatWithholdsTheirRows(t *testing.T) {
 // In a large fleet a host waits for its relays for longer than one fetch lasts, so the waits must add up.
 func TestInvalidPatchesDoNotRestartTheWaitForTheReplicas(t *testing.T) {
 	const relayCount = 14
-	cluster, _ := bootAgents(t, schema.LatestStateVersion, 0)
+	cluster, _ := bootAgents(t, 0)
 	_, err := cluster.StartRelays(make([]int, relayCount)...)
 	require(t, err)
 	agent, admin := startAgent(t, cluster, "h0"), cluster.StartClient(host.Config{})
@@ -196,7 +196,7 @@ func TestLyingRelaysKeepNoHostOnAnOldRevocationList(t *testing.T) {
 
 func TestRegionLeavesInTimeAndReturnsWithOneRequestPerProcess(t *testing.T) {
 	const hostCount, lostSite = 18, 2
-	cluster, _ := bootAgents(t, schema.LatestStateVersion, 0)
+	cluster, _ := bootAgents(t, 0)
 	cluster.Network.SiteDelay = 35 * time.Millisecond
 	for position, replica := range cluster.Replicas {
 		replica.Site = []int{2, 2, 1, 1, 0, 0, 0}[position]

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"crypto/x509"
 	"math/big"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/crl"
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -69,27 +67,6 @@ func TestRevocationListIsServedWhileEveryBatchReplacesIt(t *testing.T) {
 	}
 	if _, length := fetchRevocationList(t, workload, cluster.Replicas[1], list); length > len(list.Raw)/10 {
 		t.Errorf("patch to the same CRL of %d bytes has %d", len(list.Raw), length)
-	}
-}
-
-func TestProgramOfStateVersion3GetsAPatchToTheListThatItNamesByHash(t *testing.T) {
-	cluster, workload := bootIdleCluster(t, 3)
-	var base []byte
-	for number := range 20 {
-		issue := workload.buildIssue("web", number)
-		require(t, workload.Commit(issue, workload.Key))
-		require(t, workload.Administer(&schema.RevokeInstance{Name: issue.Name}))
-		require(t, cluster.RunFor(time.Second))
-		var reply *protocol.Committed
-		session := cluster.Replicas[0].Node.NewSession(schema.PublicKey{1}, func(frame protocol.Frame) { reply = frame.Message.(*protocol.Committed) })
-		session.Handle(protocol.Frame{CallID: 1, Message: &protocol.GetRevocationListV3{MinIndex: 1, BaseHash: sha256.Sum256(base)}})
-		der, err := pki.PatchRevocationList(base, reply.Signed)
-		require(t, err)
-		list, err := workload.chain.VerifyRevocationList(der, &reply.Receipt)
-		require(t, err)
-		if base = list.RawTBSRevocationList; len(list.RevokedCertificateEntries) != number+1 || len(reply.Signed) > 350 {
-			t.Fatalf("a patch of %d bytes yields %d entries, expected at most 350 and %d", len(reply.Signed), len(list.RevokedCertificateEntries), number+1)
-		}
 	}
 }
 

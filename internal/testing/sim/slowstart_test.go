@@ -66,7 +66,7 @@ func TestRestartedAgentIsNotMarkedWhileItAwaitsAReply(t *testing.T) {
 
 // The process registers its endpoints as soon as it has its listing, which may be just before the members' deadline.
 func TestNewProgramIsNotMarkedAfterALateListing(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 1)
+	cluster, agents := bootAgents(t, 1)
 	var programs []*Agent
 	for number := range 4 {
 		program := agents[0].StartProcess("", map[string]string{fmt.Sprint("i", number): agentAddress})
@@ -80,7 +80,7 @@ func TestNewProgramIsNotMarkedAfterALateListing(t *testing.T) {
 }
 
 func TestSuccessorsThatNeverAdoptKeepADeadProcessOnlyForMaxSuccession(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 3)
+	cluster, agents := bootAgents(t, 3)
 	agents[0].Crash()
 	for delay := time.Duration(0); delay < 2*liveness.MaxSuccession; delay += 10 * time.Second {
 		cluster.After(delay, func() {
@@ -93,7 +93,7 @@ func TestSuccessorsThatNeverAdoptKeepADeadProcessOnlyForMaxSuccession(t *testing
 }
 
 func TestPredecessorThatStillRunsKeepsNoDeadSuccessor(t *testing.T) {
-	cluster, agents := bootAgents(t, schema.LatestStateVersion, 3)
+	cluster, agents := bootAgents(t, 3)
 	agents[0].DropsReply = func(reply protocol.Message) bool { return !isMessage[*protocol.HeartbeatReply](reply) }
 	successor := agents[0].StartProcess("agent", map[string]string{agents[0].Name: agentAddress})
 	require(t, successor.WaitUntilRegistered())

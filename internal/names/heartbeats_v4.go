@@ -2,6 +2,7 @@ package names
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"math/bits"
 	"slices"
@@ -10,14 +11,17 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lomafreight/septet/internal/base/wire"
-	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/schema"
 )
 
 // The right subtree of every nonce tree holds the nonces that commit to heartbeats. A member attests only to
 // a root that it has computed from those heartbeats, so a fresh reply proves that a quorum has received them.
+//
+// This program neither creates nor counts such heartbeats. It forwards them as opaque bytes, because the hosts of release
+// 717bba9d send them for a time after the raise to state version 4, and its relays and replicas forward those of any host.
 
 const (
+	maxHeartbeatLength = 46 + 6*schema.MaxMembers
 	// maxHeartbeatsPerSync keeps the sync of a relay within protocol.MaxCallLength.
 	maxHeartbeatsPerSync  = 900
 	maxHeartbeatsPerRound = 4096
@@ -32,25 +36,30 @@ var errHeartbeatWithheld = errors.New("the nonce of a heartbeat is outside the s
 type NoncePreimage struct {
 	// RelayLeft is the left child of the root of a relay's nonce tree. Without it there is one heartbeat.
 	RelayLeft  *schema.Hash
-	Heartbeats []heartbeat.Heartbeat
+	Heartbeats [][]byte
 }
 
 // Wire implements the canonical encoding.
 func (p *NoncePreimage) Wire(c *wire.Codec) {
 	wire.Optional(c, &p.RelayLeft)
-	wire.Slice(c, &p.Heartbeats, maxHeartbeatsPerSync, func(c *wire.Codec, h *heartbeat.Heartbeat) { c.Bytes((*[]byte)(h), heartbeat.MaxLength) })
+	wire.Slice(c, &p.Heartbeats, maxHeartbeatsPerSync, func(c *wire.Codec, h *[]byte) { c.Bytes(h, maxHeartbeatLength) })
 	if len(p.Heartbeats) == 0 || p.RelayLeft == nil && len(p.Heartbeats) > 1 {
 		c.Fail(errors.New("preimage of a nonce has no heartbeat, or several without a relay"))
 	}
 }
 
+// computeHeartbeatNonce hashes an input that starts with no prefix that an RFC 6962 tree uses.
+func computeHeartbeatNonce(heartbeat []byte) schema.Hash {
+	return sha256.Sum256(append([]byte{2}, heartbeat...))
+}
+
 func (p *NoncePreimage) computeNonce() schema.Hash {
 	if p.RelayLeft == nil {
-		return p.Heartbeats[0].ComputeNonce()
+		return computeHeartbeatNonce(p.Heartbeats[0])
 	}
 	nonces := make([]schema.Hash, len(p.Heartbeats))
 	for index, relayed := range p.Heartbeats {
-		nonces[index] = relayed.ComputeNonce()
+		nonces[index] = computeHeartbeatNonce(relayed)
 	}
 	return schema.Hash(computeNonceRoot(tlog.Hash(*p.RelayLeft), nonces))
 }
@@ -152,8 +161,8 @@ func (r *round) getRelayPreimage() *NoncePreimage {
 	return &NoncePreimage{RelayLeft: (*schema.Hash)(&request.Left), Heartbeats: request.listHeartbeats()}
 }
 
-func (m *PeerMessage) listHeartbeats() []heartbeat.Heartbeat {
-	heartbeats := make([]heartbeat.Heartbeat, 0, len(m.Preimages))
+func (m *PeerMessage) listHeartbeats() [][]byte {
+	heartbeats := make([][]byte, 0, len(m.Preimages))
 	for _, preimage := range m.Preimages {
 		heartbeats = append(heartbeats, preimage.Heartbeats...)
 	}
@@ -174,12 +183,5 @@ func (r *Resolver) createNonce() (*schema.Hash, *NoncePreimage) {
 	if r.downstream != nil {
 		return r.downstream.startRound(nonce)
 	}
-	if r.config.Heartbeats == nil {
-		return &nonce, nil
-	}
-	created := r.config.Heartbeats.CreateHeartbeat(r.config.Scheduler.Now(), r.config.Cluster.Chain().Latest(), heartbeat.Salt(nonce[:]))
-	if created == nil {
-		return &nonce, nil
-	}
-	return new(created.ComputeNonce()), &NoncePreimage{Heartbeats: []heartbeat.Heartbeat{created}}
+	return &nonce, nil
 }
