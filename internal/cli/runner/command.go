@@ -34,13 +34,19 @@ const watchdogScript = `read -r pid && { read -r line || kill -KILL "$pid"; }`
 // ignoredSignals are those that the caller ignores. Go reveals only these two, and only before the first Notify.
 var ignoredSignals = slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGINT}, func(s os.Signal) bool { return !signal.Ignored(s) })
 
-// runCommand passes on signals until command has ended. The process must have no other child that it waits for.
+// runCommand passes on signals until command has ended. A process may call it once, and must have no other child that it waits for.
 func runCommand(ctx context.Context, command *exec.Cmd) (syscall.WaitStatus, error) {
+	inheritedSignals := slices.Concat(ignoredSignals, findHiddenIgnoredSignals())
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // A write to a closed pipe must not end this process.
 	signals := make(chan os.Signal, getMaxSignal())
 	for forwarded := syscall.Signal(1); forwarded <= getMaxSignal(); forwarded++ {
 		if !slices.Contains(ownSignals, forwarded) {
 			signal.Notify(signals, forwarded)
 		}
+	}
+	runWithInheritedAction, err := notifyReservedSignal(signals)
+	if err != nil {
+		return 0, err
 	}
 	if errors.Is(ctx.Err(), context.Canceled) { // A signal has preceded Notify.
 		return 0, context.Cause(ctx)
@@ -56,12 +62,15 @@ func runCommand(ctx context.Context, command *exec.Cmd) (syscall.WaitStatus, err
 	}
 	probe := startGroupSignalProbe(children)
 	defer probe.stop()
-	for _, ignored := range ignoredSignals { // The command inherits this, as under nohup, and may then install a handler.
+	for _, ignored := range inheritedSignals { // The command inherits this, as under nohup, and may then install a handler.
 		signal.Ignore(ignored)
 	}
-	exit, err := children.startChild(command)
-	for _, ignored := range ignoredSignals {
-		signal.Notify(signals, ignored)
+	var exit <-chan childExit
+	runWithInheritedAction(func() { exit, err = children.startChild(command) })
+	for _, ignored := range inheritedSignals {
+		if ignored != syscall.SIGPIPE {
+			signal.Notify(signals, ignored)
+		}
 	}
 	if err != nil {
 		return 0, err

@@ -149,6 +149,29 @@ func TestCommandInheritsAnIgnoredInterrupt(t *testing.T) {
 	startRunner(t, runner)("ignored")
 }
 
+func TestCommandInheritsExactlyTheIgnoredSignals(t *testing.T) {
+	const printMask = "grep SigIgn /proc/self/status"
+	for _, names := range []string{"HUP", "QUIT PIPE", "PIPE USR2 XFSZ 34", "INT QUIT ABRT USR1 ALRM XCPU VTALRM IO PWR"} {
+		prefix := "trap '' " + names + "; exec "
+		expected := testutil.Must(exec.Command("/bin/sh", "-c", prefix+printMask).Output())
+		runner := newRoleCommand("runner")
+		runner.Path, runner.Args = "/bin/sh", []string{"sh", "-c", prefix + `"$0" ` + printMask, runner.Path}
+		if output := testutil.Must(runner.Output()); string(output) != string(expected) {
+			t.Errorf("with %s ignored the command prints %q, expected %q", names, output, expected)
+		}
+	}
+}
+
+func TestCommandGetsTheFirstRealTimeSignal(t *testing.T) {
+	runner := newScriptRunner(`trap 'echo received' 34; echo ready; while :; do sleep 0.01; done`)
+	requireLine := startRunner(t, runner)
+	requireLine("ready")
+	for range 20 {
+		testutil.RequireNoError(t, runner.Process.Signal(syscall.Signal(34)))
+		requireLine("received")
+	}
+}
+
 func TestCommandOfAnotherUserEndsWithAKilledRunner(t *testing.T) {
 	requireRoot(t)
 	runner := newScriptRunner(roleVariable + "=setuid exec " + os.Args[0])
