@@ -35,7 +35,7 @@ func (a *account) Wire(c *wire.Codec) {
 
 func (a *account) checkActive() error {
 	if a.IsDeactivated {
-		return newUnauthorizedProblem("the account is deactivated")
+		return newProblem(http.StatusUnauthorized, "unauthorized", "the account is deactivated") // section 7.3.6 of RFC 8555
 	}
 	return nil
 }
@@ -134,6 +134,9 @@ func (s *Server) changeAccountKey(r *request) (*response, error) {
 	inner, err := parseMessage(r.payload, signatureAlgorithms, r.Request)
 	if err != nil {
 		return nil, err
+	}
+	if inner.Nonce != "" {
+		return nil, newMalformedProblem("the inner JWS has a nonce")
 	}
 	encoded, newPublicKeyInfo, err := inner.verifyEmbeddedKey()
 	if err != nil {

@@ -184,5 +184,5 @@ func (f *fixture) postMessage(path string, body []byte) error {
 	if err := json.Unmarshal(recorder.Body.Bytes(), &failure); err != nil || recorder.Code >= http.StatusInternalServerError {
 		f.Fatalf("response is %d %s, expected a problem document for the client's error", recorder.Code, recorder.Body)
 	}
-	return &acmeclient.Error{ProblemType: failure.Type, Detail: failure.Detail}
+	return &acmeclient.Error{StatusCode: recorder.Code, ProblemType: failure.Type, Detail: failure.Detail}
 }

@@ -3,6 +3,7 @@ package acme
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"net/http"
 	"sync"
 )
 
@@ -29,12 +30,18 @@ func (s *nonceSet) createNonce() string {
 	return nonce
 }
 
-// consumeNonce reports whether nonce was unused.
-func (s *nonceSet) consumeNonce(nonce string) bool {
+// consumeNonce returns the problem of section 6.5 of RFC 8555, unless nonce was unused.
+func (s *nonceSet) consumeNonce(nonce string) error {
+	if _, err := base64.RawURLEncoding.DecodeString(nonce); err != nil {
+		return newMalformedProblem("nonce %q is not unpadded base64url", nonce)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	defer delete(s.unused, nonce)
-	return s.unused[nonce]
+	if !s.unused[nonce] {
+		return newProblem(http.StatusBadRequest, "badNonce", "nonce %q is unknown or has been used", nonce)
+	}
+	delete(s.unused, nonce)
+	return nil
 }
 
 // generateID returns 128 random bits in canonical base64url, since clients decode and re-encode nonces.

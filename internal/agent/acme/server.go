@@ -10,6 +10,7 @@ package acme
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,7 +18,9 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/lomafreight/septet/internal/base/disk"
@@ -161,12 +164,21 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	s.routes.ServeHTTP(writer, httpRequest)
 }
 
-// getBaseURL returns the scheme and authority by which the client has reached the server.
+// getBaseURL returns the scheme and authority by which the client has reached the server, or the proxy in front of it.
+// Any sender may name them, as with the Host header, since they concern only its own request and response.
 func getBaseURL(httpRequest *http.Request) string {
-	if httpRequest.TLS != nil {
-		return "https://" + httpRequest.Host
+	scheme := "http"
+	if httpRequest.TLS != nil || strings.EqualFold(getForwardedValue(httpRequest, "X-Forwarded-Proto"), "https") {
+		scheme = "https"
 	}
-	return "http://" + httpRequest.Host
+	base := url.URL{Scheme: scheme, Host: cmp.Or(getForwardedValue(httpRequest, "X-Forwarded-Host"), httpRequest.Host)}
+	return base.String()
+}
+
+// getForwardedValue returns what the proxy nearest to the client has put in a header, or "".
+func getForwardedValue(httpRequest *http.Request, header string) string {
+	first, _, _ := strings.Cut(httpRequest.Header.Get(header), ",")
+	return strings.TrimSpace(first)
 }
 
 func describeDirectory(baseURL string) object {
@@ -241,8 +253,8 @@ func (s *Server) processPost(writer http.ResponseWriter, httpRequest *http.Reque
 	if err != nil {
 		return nil, err
 	}
-	if !s.nonces.consumeNonce(message.Nonce) {
-		return nil, newProblem(http.StatusBadRequest, "badNonce", "nonce %q is unknown or has been used", message.Nonce)
+	if err := s.nonces.consumeNonce(message.Nonce); err != nil {
+		return nil, err
 	}
 	runHandler := func(holdsDiskGuard bool) (*response, error) {
 		s.mutex.Lock()
