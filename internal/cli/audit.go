@@ -60,6 +60,7 @@ func newAuditCommand() *cobra.Command {
 		output := &errorRecorder{Writer: command.OutOrStdout()}
 		command.SetOut(output)
 		settings.Client, settings.OnEvent = source, func(event audit.Event) { printEvent(command, event) }
+		settings.MayShareDirectory = once
 		settings.GetOutputError = func() error { return output.err }
 		auditor, err := audit.Open(settings)
 		if err != nil {

@@ -39,6 +39,9 @@ type Config struct {
 	Client *logclient.Client
 	// Directory holds the saved state, the search index and the evidence.
 	Directory string
+	// MayShareDirectory lets Open succeed while another Auditor has Directory open. This one then starts from the saved state,
+	// and stores only evidence. Open ignores it with WatchedServices, AcceptedGapEnd or AcceptedRecoveries, which need a state of their own.
+	MayShareDirectory bool
 	// HeadPaths are checkpoints, receipts and directories of them. Each pass reads them again.
 	HeadPaths []string
 	// CachedHeads has the result of ReadHeadFile for those HeadPaths that can be read only once, such as pipes.
@@ -62,8 +65,9 @@ type Config struct {
 type Auditor struct {
 	Config
 	directory disk.Directory
-	lock      io.Closer
-	index     *indexWriter
+	// lock and index are nil if another Auditor has the directory open.
+	lock  io.Closer
+	index *indexWriter
 
 	// chain verifies head, and view is the state after a prefix of head. All are nil at first.
 	chain *verify.Chain
@@ -98,6 +102,9 @@ func Open(config Config) (_ *Auditor, err error) {
 		return nil, err
 	}
 	a.lock, err = a.directory.Lock()
+	if errors.Is(err, disk.ErrLocked) && config.MayShareDirectory {
+		return a, a.openShared(err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +119,12 @@ func Open(config Config) (_ *Auditor, err error) {
 }
 
 // Close saves the state and releases the directory.
-func (a *Auditor) Close() error { return errors.Join(a.save(), a.lock.Close()) }
+func (a *Auditor) Close() error {
+	if a.isShared() {
+		return a.checkOutput()
+	}
+	return errors.Join(a.save(), a.lock.Close())
+}
 
 // getSize returns the number of entries that are behind the Auditor.
 func (a *Auditor) getSize() int64 {
@@ -140,6 +152,9 @@ func (a *Auditor) RunPass(ctx context.Context) (*Summary, error) {
 	}
 	if saveErr := a.saveIfDue(); saveErr != nil {
 		return nil, saveErr
+	}
+	if err == nil && a.isShared() {
+		err = a.waitForSharedIndex(ctx, sharedIndexTimeout)
 	}
 	if err != nil {
 		return nil, err

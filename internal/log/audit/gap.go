@@ -26,7 +26,7 @@ func (a *Auditor) replayRetained(ctx context.Context, tree *logclient.Tree, summ
 		if err := a.checkGap(tree, head); err != nil {
 			return err
 		}
-		if err := a.index.add(&Record{Index: head.Size - 1, Time: head.Seal.Time.Time().UTC(), Operation: operationGap}); err != nil {
+		if err := a.addRecord(&Record{Index: head.Size - 1, Time: head.Seal.Time.Time().UTC(), Operation: operationGap}); err != nil {
 			return err
 		}
 		a.OnEvent(&Gap{Start: a.getSize(), End: head.Size})

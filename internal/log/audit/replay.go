@@ -97,6 +97,9 @@ func (a *Auditor) replayGenesis(ctx context.Context, tree *logclient.Tree, summa
 }
 
 func (a *Auditor) addRecord(record *Record) error {
+	if a.isShared() {
+		return nil
+	}
 	err := a.index.add(record)
 	if err != nil {
 		a.isDirty = false // the index has part of this batch, so the saved state must stay

@@ -73,6 +73,9 @@ func (a *Auditor) checkOutput() error {
 
 // saveIfDue makes every replayed entry searchable, also if the state is not yet due.
 func (a *Auditor) saveIfDue() error {
+	if a.isShared() {
+		return a.checkOutput()
+	}
 	if time.Since(a.savedAt) >= saveInterval {
 		return a.save()
 	}

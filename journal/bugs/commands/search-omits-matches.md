@@ -14,7 +14,7 @@ file reaches at least its start. The auditor indexes the serial numbers that the
 searches match certified addresses.
 
 **Cost.** One small durable write for each pass that finds entries. Entries that an earlier release indexed lack the batches' revocations until an
-audit into a new directory. `audit --once` still refuses the directory of a running auditor, and the report does not mark a certificate whose root has
+audit into a new directory. The report does not mark a certificate whose root has
 retired.
 
 **Test.** `TestSearchCoversEachPassOfARunningAuditor`, `TestTailsCoverEachRecordOnceAcrossSegmentsAndCrashes`,
