@@ -34,10 +34,18 @@ build_binary() {
 	echo "$path"
 }
 
+# list_documentation prints the files of the manual, and those that it links to.
+list_documentation() {
+	local page
+	find README.md CHANGELOG.md docs -name '*.md' | while read -r page; do
+		sed -E 's/\]\(/\n&/g' "$page" | sed -nE "s|^\]\(([^):#]+)[)#].*|$(dirname "$page")/\1|p"
+	done | xargs realpath --relative-to=. README.md CHANGELOG.md LICENSE docs | xargs -I {} find {} -type f | sort -u
+}
+
 # copy_documentation DIRECTORY
 copy_documentation() {
 	mkdir -p "$1"
-	cp -R --no-preserve=mode --parents README.md CHANGELOG.md LICENSE docs deploy/prometheus/alerts.yml "$1"
+	list_documentation | xargs cp --no-preserve=mode --parents -t "$1"
 }
 
 # build_archive OS ARCH BINARY

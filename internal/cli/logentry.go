@@ -50,6 +50,8 @@ func describeEntry(genesis schema.Hash, receipt *schema.Receipt, entry schema.En
 		d.Type = "padding"
 	case *schema.LostEpochsEntry:
 		d.Type, d.Fields = "lost epochs", e
+	case *schema.RecoveryEntry:
+		d.Type, d.Fields = "recovery", &e.Plan
 	}
 	if request := schema.RequestOf(entry); request != nil {
 		d.Operation, d.RequestID, d.Signers, d.Fields = audit.GetTypeName(request.Operation), new(request.ID(genesis)), request.Signers(), request.Operation

@@ -61,10 +61,8 @@ func newLogSearchCommand() *cobra.Command {
 		query.Address, err = config.NormalizeAddressSelector(text)
 		return err
 	})
-	flags.Func("serial", "only the certificate with this serial `number`, in decimal or as OpenSSL prints it", func(text string) (err error) {
-		if query.Serial, err = config.ParseIndex(text); err == nil && query.Serial < 1 {
-			err = errors.New("expected a number above zero")
-		}
+	flags.Func("serial", "only the certificate with this serial `number`, in decimal or as OpenSSL prints it; digits that can be either match both", func(text string) (err error) {
+		query.Serials, err = parseSerialReadings(text)
 		return err
 	})
 	flags.Func("since", "only entries from this `time` on: RFC 3339, a date, or an age such as 7d", makeTimeParser(&query.Since))
@@ -74,6 +72,22 @@ func newLogSearchCommand() *cobra.Command {
 	flags.IntVar(&query.Limit, "limit", 1000, "maximum `number` of entries")
 	addJSONFlag(command)
 	return command
+}
+
+// parseSerialReadings returns each number that text can mean. OpenSSL prints an even count of hexadecimal digits, which may all be decimal ones.
+func parseSerialReadings(text string) ([]int64, error) {
+	index, err := config.ParseIndex(text)
+	if err == nil && index < 1 {
+		err = errors.New("expected a number above zero")
+	}
+	if err != nil {
+		return nil, err
+	}
+	serial, err := config.ParseSerial(text)
+	if err != nil || serial == index || len(strings.TrimSpace(text))%2 == 1 {
+		return []int64{index}, nil
+	}
+	return []int64{index, serial}, nil
 }
 
 // normalizeSearchQuery adds the service in arguments to query. It refuses a filter that no record can match,

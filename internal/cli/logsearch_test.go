@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lomafreight/septet/internal/state"
@@ -20,6 +21,14 @@ func TestSearchRefusesAFilterThatNothingCanMatch(t *testing.T) {
 	}
 	for _, operation := range []string{"issue", "Revoke*", "gap", "timeshift"} {
 		runCommandLine(t, "log search --host web-* --instance a* --operation "+operation, exitFailure, "has no search index")
+	}
+}
+
+func TestSearchTakesAnAmbiguousSerialNumberBothWays(t *testing.T) {
+	for text, expected := range map[string][]int64{"1267": {1267, 0x1267}, "126": {126}, "0x1267": {0x1267}, "12A7": {0x12a7}, "serial=1267": {0x1267}} {
+		if actual, err := parseSerialReadings(text); err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("--serial %s selects %v with error %v, expected %v", text, actual, err, expected)
+		}
 	}
 }
 

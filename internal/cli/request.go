@@ -176,6 +176,11 @@ func signRequestFile(file *config.RequestFile, keys []ed25519.PrivateKey) ([]byt
 	for _, key := range keys {
 		file.Sign(key)
 	}
+	if file.Request != nil {
+		if _, err := schema.ParseRequest(file.Request.Marshal()); err != nil {
+			return nil, invalidInput(err)
+		}
+	}
 	return file.Encode(summarizeRequest(file).String())
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -61,6 +62,20 @@ func TestDevWorksAfterGoInstall(t *testing.T) {
 	checkDevCluster(t, filepath.Join(directory, "septet"))
 }
 
+func checkManualLinks(t *testing.T, directory string) {
+	t.Helper()
+	linkPattern := regexp.MustCompile(`\]\(([^):#]+)[)#]`)
+	for _, pattern := range []string{"README.md", "CHANGELOG.md", "docs/*.md", "docs/*/*.md"} {
+		for _, page := range testutil.Must(filepath.Glob(filepath.Join(directory, pattern))) {
+			for _, link := range linkPattern.FindAllStringSubmatch(harness.ReadFile(t, page), -1) {
+				if _, err := os.Stat(filepath.Join(filepath.Dir(page), link[1])); err != nil {
+					t.Errorf("%s has a dead link: %v", page, err)
+				}
+			}
+		}
+	}
+}
+
 func TestReleaseArtifacts(t *testing.T) {
 	t.Parallel()
 	skipSlowBuild(t)
@@ -78,6 +93,7 @@ func TestReleaseArtifacts(t *testing.T) {
 		"_septet", "septet.fish", "doc/septet/LICENSE", "doc/septet/CHANGELOG.md", "doc/septet/docs/operations.md", "alerts.yml")
 	harness.Run(t, "dpkg-deb", "--extract", packagePath, root).Expect(0)
 	harness.Run(t, "tar", "-C", unpacked, "-xf", filepath.Join(output, archiveName+".tar.gz")).Expect(0)
+	checkManualLinks(t, filepath.Join(root, "usr/share/doc/septet"))
 	executable := filepath.Join(root, "usr/bin/septet")
 	for _, path := range []string{executable, filepath.Join(unpacked, archiveName, "septet")} {
 		harness.Run(t, path, "version").Expect(0, "septet v1.2.3-rc.1 ")

@@ -21,9 +21,9 @@ import (
 type Query struct {
 	// Each is a pattern of schema.MatchesService. Service may be an alias with its prefix.
 	Service, Instance, Host string
-	// Address, unless empty, is a selector of schema.MatchesAddress. Serial, unless 0, is the index of a certificate.
+	// Address, unless empty, is a selector of schema.MatchesAddress. Serials, unless empty, has the indexes of certificates.
 	Address      string
-	Serial       int64
+	Serials      []int64
 	Since, Until time.Time
 	// AllOperations also selects the records that are not certificates.
 	AllOperations bool
@@ -67,7 +67,8 @@ func Search(ctx context.Context, directory string, query Query) (*SearchResult, 
 		}
 	}
 	for _, number := range slices.Backward(numbers) {
-		if query.Serial != 0 && number != query.Serial/segmentLength && number != numbers[len(numbers)-1] { // The last has the size.
+		isInSegment := func(serial int64) bool { return serial/segmentLength == number }
+		if len(query.Serials) > 0 && !slices.ContainsFunc(query.Serials, isInSegment) && number != numbers[len(numbers)-1] { // The last has the size.
 			continue
 		}
 		if err := errors.Join(query.searchSegment(directory, number, result), ctx.Err()); err != nil {
@@ -197,7 +198,7 @@ func (q *Query) selectBuckets() (first, end int) {
 func (q *Query) matches(record *Record) bool {
 	return (q.Service == "" || record.isCoveredBy(q.Service)) &&
 		matchesFilter(q.Instance, record.Instance) && matchesFilter(q.Host, record.Host) &&
-		q.matchesAddress(record) && (q.Serial == 0 || q.Serial == record.Index) && q.matchesOperation(record) &&
+		q.matchesAddress(record) && (len(q.Serials) == 0 || slices.Contains(q.Serials, record.Index)) && q.matchesOperation(record) &&
 		!record.Time.Before(q.Since) && (q.Until.IsZero() || record.Time.Before(q.Until))
 }
 
@@ -239,5 +240,5 @@ func (q *Query) matchesOperation(record *Record) bool {
 	if q.Operation != "" {
 		return schema.MatchesService([]string{q.Operation}, strings.ToLower(operation))
 	}
-	return q.AllOperations || q.Address != "" || operation == OperationIssue || q.Serial != 0 && operation == operationRenewTransport
+	return q.AllOperations || q.Address != "" || operation == OperationIssue || len(q.Serials) > 0 && operation == operationRenewTransport
 }

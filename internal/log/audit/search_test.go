@@ -47,7 +47,7 @@ func TestSearchEqualsAScan(t *testing.T) {
 	for _, query := range []Query{
 		{Service: "s1"}, {Service: "s1*", AllOperations: true}, {Host: "h3"}, {Host: "h3", Service: "s4"}, {Instance: "i2"}, {Service: "absent"},
 		{Since: time.UnixMilli(1e6), Until: time.UnixMilli(3e6)}, {Host: "h1*"}, {Host: "h1*", Service: "s4"}, {Instance: "i*"},
-		{Address: "10.0.0.1:"}, {Address: "10.0.0.1:80"}, {Serial: records[len(records)/2].Index, AllOperations: true},
+		{Address: "10.0.0.1:"}, {Address: "10.0.0.1:80"}, {Serials: []int64{records[len(records)/2].Index}, AllOperations: true},
 	} {
 		expected := slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return !query.matches(&record) })
 		if (len(expected) == 0) != (query.Service == "absent") {
@@ -133,11 +133,11 @@ func TestSearchFindsNamespacePatternsAndEveryCertificate(t *testing.T) {
 		testutil.RequireNoError(t, writer.add(&record))
 	}
 	testutil.RequireNoError(t, writer.flush(5))
-	for query, expected := range map[Query][]int64{
+	for query, expected := range map[*Query][]int64{
 		{Service: "*.prod"}: {1}, {Service: "e*.prod"}: {1}, {Service: "*.pr*"}: {1}, {Service: "*.*"}: {1}, {Service: "*.test"}: nil,
-		{Address: "10.1.0.7:"}: {2}, {Address: "[fd00::]:"}: {2}, {Address: "10.1.0.7:443"}: nil, {Serial: 3}: {3}, {Serial: 4}: nil,
+		{Address: "10.1.0.7:"}: {2}, {Address: "[fd00::]:"}: {2}, {Address: "10.1.0.7:443"}: nil, {Serials: []int64{3}}: {3}, {Serials: []int64{4}}: nil, {Serials: []int64{4, 3, 1 << 40}}: {3},
 	} {
-		if actual := searchIndexes(t, directory, query); !slices.Equal(actual, expected) {
+		if actual := searchIndexes(t, directory, *query); !slices.Equal(actual, expected) {
 			t.Errorf("%+v finds %v, expected %v", query, actual, expected)
 		}
 	}
