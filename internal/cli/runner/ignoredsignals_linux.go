@@ -48,7 +48,7 @@ func forkAndRaise(number syscall.Signal, action *signalAction) (pid uintptr, err
 		return pid, errno
 	}
 	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0, 0) // no core dump
-	unblocked := uint64(1) << uint(number-1) // The caller may have blocked it.
+	unblocked := uint64(1) << uint(number-1)                                    // The caller may have blocked it.
 	_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGPROCMASK, unix.SIG_UNBLOCK, uintptr(unsafe.Pointer(&unblocked)), 0, signalSetLength, 0, 0)
 	errno = swapSignalAction(number, action, nil)
 	if errno == 0 {
