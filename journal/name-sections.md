@@ -28,7 +28,7 @@ A resolver of the first release skips a leaf with trailing bytes, and counts it 
 The service's own subtree holds exactly its members, in the old encoding, so released agents, relays and samples are right
 without a new rule. Everything else is a leaf in another subtree, which a released mirror skips. The leaves of an instance are
 a function of its record and of two facts about its service: whether it is large, and whether only down hosts remain. A change of
-either rewrites the service's leaves, for which the machine keeps an index of each service's instances.
+either rewrites the service's leaves, [in bounded steps](work-per-batch.md) from state version 5, for which the machine keeps an index of each service's instances.
 
 An ordinary instance of a small service still has one leaf. Its first issuance takes 17.7 to 19.4 µs of the state machine against
 18.0 to 18.7 before, and 831 bytes against 780 (`BenchmarkStorm`, three alternating runs). One of a large service has two leaves, as 30% of the

@@ -72,7 +72,7 @@ func (t *transaction) expireHost(record *host) {
 		t.checkAbsence(record)
 	case record.Deadline == 0: // it was revoked under state version 1, at an unknown age
 		t.endEnrolment(record)
-	case t.barsUsableToken(record) || record.IsAbsent && len(t.listCertificatePages(record.recordKey)) > 0:
+	case record.InstanceCount > 0 || t.barsUsableToken(record) || record.IsAbsent && len(t.listCertificatePages(record.recordKey)) > 0:
 		record.Deadline = t.seal.Age + enrolmentCheckInterval
 		t.storeHostWithTimer(record)
 	default:

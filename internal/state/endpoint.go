@@ -2,9 +2,7 @@ package state
 
 import (
 	"net/netip"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/state/trie"
@@ -34,75 +32,53 @@ func (i *instance) getStatus() endpointStatus {
 	}
 }
 
-// A serviceLayout is what the leaves of an endpoint need to know about the others of its service or alias.
-type serviceLayout struct {
-	// keepsDownHosts makes the endpoints of hosts that are down members, since the service would have none.
-	keepsDownHosts bool
-	// isLarge is set if a resolver holds only a sample of the members.
-	isLarge bool
-	// hasLocalPortsAndAliases is isLarge from the state version on that has those sections.
-	hasLocalPortsAndAliases bool
-}
-
-func (c *endpointCounts) countMembers() familyCounts {
-	if c[statusUp].getTotal() == 0 {
-		return c[statusHostDown]
-	}
-	return c[statusUp]
-}
-
-func (c *endpointCounts) getLayout(rules *Rules) serviceLayout {
-	isLarge := rules.SamplesLargeServices && c.countMembers().getTotal() > nametrie.SampleSize
-	return serviceLayout{
-		keepsDownHosts: c.countMembers() != c[statusUp],
-		isLarge:        isLarge, hasLocalPortsAndAliases: isLarge && rules.HasLocalPortsAndAliases,
-	}
-}
-
-// isListedAsDualStack reports whether nametrie.DualStackService lists the service.
-func (c *endpointCounts) isListedAsDualStack(rules *Rules) bool {
-	return c.getLayout(rules).isLarge && c.countMembers().ipv4 > 0 && c.countMembers().ipv6 > 0
-}
-
-// isUnavailable reports whether there are endpoints, and each is unhealthy or on a host that is down.
-func (c *endpointCounts) isUnavailable() bool {
-	return c[statusUp].getTotal() == 0 && c.getTotal() > 0
-}
-
 // appendLeaves appends the leaves of an instance whose host is in datacenter, under the service or alias name.
 func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string, layout serviceLayout) []nametrie.Leaf {
-	addLeaves := func(kind nametrie.SectionKind, label, address string, hasLocalCopy bool) {
-		endpoint, section := schema.Endpoint{InstanceName: i.Name, Address: address, Datacenter: datacenter}, nametrie.Section{Kind: kind, Label: label}
-		if leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: section}); hasLocalCopy {
-			leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: section.GetLocal(datacenter)})
+	addLeaf := func(kind nametrie.SectionKind, label, address string) {
+		endpoint := schema.Endpoint{InstanceName: i.Name, Address: address, Datacenter: datacenter}
+		leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: nametrie.Section{Kind: kind, Label: label}})
+	}
+	// The copies come last, since a change of size keeps the other leaves.
+	addLocalCopies := func(originals []nametrie.Leaf) {
+		for _, leaf := range originals {
+			leaves = append(leaves, nametrie.Leaf{Endpoint: leaf.Endpoint, Section: leaf.Section.GetLocal(datacenter)})
 		}
 	}
 	if !i.hasEndpointUnder(name) {
 		return leaves
 	}
-	isMember := i.getStatus() == statusUp || i.getStatus() == statusHostDown && layout.keepsDownHosts
+	isMember := i.getStatus() == statusUp || i.getStatus() == statusHostDown && compareKeys(i.key, layout.keptEnd) < 0
 	if alias, isAlias := strings.CutPrefix(name, schema.AliasPrefix); isAlias {
 		if isMember {
-			addLeaves(nametrie.Alias, alias, i.Address, layout.hasLocalPortsAndAliases)
+			addLeaf(nametrie.Alias, alias, i.Address)
+		}
+		if isMember && layout.hasLocalPortsAndAliases {
+			addLocalCopies(leaves[len(leaves)-1:])
 		}
 		return leaves
 	}
 	labels := i.Options.Get().Labels
 	if !labels.IsEmpty() { // These come first, since a change of health keeps them.
 		for _, chunk := range (&nametrie.EndpointDetails{Host: i.Host, Labels: labels}).SplitChunks() {
-			addLeaves(nametrie.Details, "", chunk, false)
+			addLeaf(nametrie.Details, "", chunk)
 		}
 	}
 	if !isMember {
-		addLeaves(nametrie.Withdrawn, "", i.Address, false)
+		addLeaf(nametrie.Withdrawn, "", i.Address)
 		return leaves
 	}
-	addLeaves(nametrie.Members, "", i.Address, layout.isLarge)
+	memberIndex := len(leaves)
+	addLeaf(nametrie.Members, "", i.Address)
 	for _, tag := range labels.ListSelectableTags() {
-		addLeaves(nametrie.Tag, tag, i.Address, layout.hasLocalPortsAndAliases)
+		addLeaf(nametrie.Tag, tag, i.Address)
 	}
 	for _, port := range i.Options.Get().Ports {
-		addLeaves(nametrie.Port, port.Name, netip.AddrPortFrom(netip.MustParseAddrPort(i.Address).Addr(), port.Number).String(), layout.hasLocalPortsAndAliases)
+		addLeaf(nametrie.Port, port.Name, netip.AddrPortFrom(netip.MustParseAddrPort(i.Address).Addr(), port.Number).String())
+	}
+	if layout.hasLocalPortsAndAliases {
+		addLocalCopies(leaves[memberIndex:])
+	} else if layout.isLarge {
+		addLocalCopies(leaves[memberIndex : memberIndex+1])
 	}
 	return leaves
 }
@@ -121,15 +97,13 @@ func (t *transaction) setEndpoint(target *instance, owner *host, address string,
 func (t *transaction) publishEndpoint(previous, target *instance, datacenter string) {
 	rules := t.cluster.getRules()
 	for _, name := range listChangedNames(previous, target) {
-		before, after := t.indexes.services.replaceEndpoint(name, previous, target)
-		oldLayout, newLayout := before.getLayout(rules), after.getLayout(rules)
-		t.replaceLeaves(name, datacenter, previous, oldLayout, target, newLayout)
-		t.changeLayout(name, target.Name, oldLayout, newLayout)
-		if rules.FlagsUnavailableNames && before.isUnavailable() != after.isUnavailable() {
-			t.updateUnavailabilityLeaf(name, after.isUnavailable())
-		}
-		if name == target.Name.Service {
-			t.updateDualStackList(name, before.isListedAsDualStack(rules), after.isListedAsDualStack(rules))
+		oldCounts, newCounts := t.indexes.services.replaceEndpoint(name, previous, target)
+		before := loadSummary(t.records, name, oldCounts)
+		after := t.deriveSummary(name, &before, newCounts, previous, target)
+		t.work.ownLeafCount += t.replaceLeaves(name, datacenter, previous, before.getLayout(rules), target, after.getLayout(rules))
+		t.publishSummary(name, target.key, &before, &after)
+		if after.isInTransition() && oldCounts.isUnavailable() != newCounts.isUnavailable() {
+			t.work.reversalCount++
 		}
 	}
 	t.updateRelayRecord(target)
@@ -164,39 +138,6 @@ func (t *transaction) replaceLeaves(name, datacenter string, before *instance, o
 	return max(len(s.oldLeaves), len(s.newLeaves))
 }
 
-// changeLayout rewrites the leaves under the service or alias name, except those of the instance skipped.
-func (t *transaction) changeLayout(name string, skipped schema.InstanceName, previous, next serviceLayout) {
-	if previous == next {
-		return
-	}
-	for others := range slices.Chunk(t.indexes.services.listInstances(t.records, name), prefetchCount) {
-		ownerKeys := make([]trie.Key, len(others))
-		for i, other := range others {
-			ownerKeys[i] = kindHost.nameKey(other.Host)
-		}
-		t.records.PrefetchValues(slices.Clone(ownerKeys))
-		for i, other := range others {
-			if other.Name != skipped {
-				owner, _ := loadRecord[host](t.records, ownerKeys[i])
-				t.rewrittenLeafCount += t.replaceLeaves(name, owner.Datacenter, other, previous, other, next)
-			}
-		}
-	}
-}
-
-// A request may rewrite unchargedLeafCount leaves of other instances, which covers a service that becomes large.
-// Each further one takes leafCharge from the minute that its host's bucket holds.
-const unchargedLeafCount, leafCharge = 4 * nametrie.SampleSize, time.Millisecond
-
-// chargeLayoutChanges follows an effect that record has caused, since a dry run has no index to count the leaves.
-func (t *transaction) chargeLayoutChanges(record *host) {
-	if t.rewrittenLeafCount > unchargedLeafCount {
-		charge := min(time.Duration(t.rewrittenLeafCount-unchargedLeafCount)*leafCharge, time.Minute)
-		record.Operations = max(record.Operations, rateBucket(t.seal.Age)) + rateBucket(charge)
-		t.storeHost(record)
-	}
-}
-
 func (t *transaction) updateUnavailabilityLeaf(name string, isUnavailable bool) {
 	if leaf := nametrie.MakeUnavailabilityLeaf(name); isUnavailable {
 		t.names.setLeaf(&leaf)
@@ -205,9 +146,10 @@ func (t *transaction) updateUnavailabilityLeaf(name string, isUnavailable bool) 
 	}
 }
 
+// updateDualStackList ignores an alias.
 func (t *transaction) updateDualStackList(service string, wasListed, isListed bool) {
 	switch {
-	case wasListed == isListed, !nametrie.CanListAsDualStack(service):
+	case wasListed == isListed, strings.HasPrefix(service, schema.AliasPrefix), !nametrie.CanListAsDualStack(service):
 	case isListed:
 		t.storeEndpoint(nametrie.MakeDualStackEndpoint(service))
 	default:
@@ -219,8 +161,8 @@ func (t *transaction) updateDualStackList(service string, wasListed, isListed bo
 func (t *transaction) upgradeNames(previous, next *Rules) {
 	mayBeLarge := func(counts *endpointCounts) bool { return counts.getTotal() > nametrie.SampleSize }
 	for _, name := range t.indexes.services.listNames(t.records, mayBeLarge) { // the trie does not record the order
-		service := t.indexes.services.getService(name)
-		t.changeLayout(name, schema.InstanceName{}, service.counts.getLayout(previous), service.counts.getLayout(next))
-		t.updateDualStackList(name, service.counts.isListedAsDualStack(previous), service.counts.isListedAsDualStack(next))
+		summary := loadSummary(t.records, name, t.indexes.services.getService(name).counts)
+		t.changeLayout(name, trie.Key{}, summary.getLayout(previous), summary.getLayout(next))
+		t.updateDualStackList(name, summary.isListedAsDualStack(previous), summary.isListedAsDualStack(next))
 	}
 }

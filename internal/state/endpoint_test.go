@@ -127,8 +127,8 @@ func testSectionsMatchTheirModel(t *testing.T, h *harness) {
 		default:
 			h.accept(signRegister(number))
 		}
-		counts := h.machine.indexes.services.getService("web-shop").counts
-		seenLayouts[counts.getLayout(GetRules(2))] = true
+		summary := loadSummary(h.getView().records, "web-shop", h.machine.indexes.services.getService("web-shop").counts)
+		seenLayouts[summary.getLayout(GetRules(2))] = true
 	}
 	requireEqual(t, "number of layouts", len(seenLayouts), 4)
 	h.requireModelAgrees()

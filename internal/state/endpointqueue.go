@@ -16,8 +16,8 @@ import (
 // endpoints of a bounded number of queued registrations, so no request has a cost that grows with the fleet.
 
 const (
-	// endpointBudget bounds the registrations that one batch reads for the queue, and the leaves of other instances
-	// that it rewrites for them. The instance that exhausts it is completed.
+	// endpointBudget bounds the registrations that one batch reads for the queue, and the leaves that countLeafCost
+	// counts for them. The instance that exhausts it is completed.
 	// An endpoint that leaves or rejoins its service costs statusChangeCost more. The leader spaces its proposals by up to
 	// 60 ms, and one budget must take less, or requests wait for a full pipeline. See journal/region-loss.md.
 	endpointBudget, statusChangeCost = 5376, 2
@@ -28,7 +28,7 @@ const (
 	// A visit also reads the instance's other registrations, so the cost of a host's turns grows with the square of its processes. Once
 	// it has read sharedReadsPerScan of those, its further turns of that scan only go to the end of the queue, for deferralCost each.
 	sharedReadsPerScan, deferralCost = registrationsPerTurn, 1 + statusChangeCost
-	// A host's turns of one batch take one opening from its rate for each costPerOpening, unless they follow a mark. So with the
+	// A host's turns of one batch take one opening from its rate for each costPerOpening, unless they follow a mark or undo one. So with the
 	// default rate, its adoptions use about one budget a second.
 	costPerOpening = 64
 )
@@ -39,7 +39,7 @@ type queueRun struct {
 	sharedReadCounts map[string]int
 	// visitedInstances has the keys of those that had several registrations. A second visit would change nothing.
 	visitedInstances map[trie.Key]bool
-	// requestedCosts has, by host, the cost of the turns of live incarnations.
+	// requestedCosts has, by host, the cost of the turns of live incarnations, without that of a return from a mark.
 	requestedCosts map[string]int
 }
 
@@ -80,12 +80,13 @@ func (t *transaction) requeueEndpoints(record *registry.Incarnation, first trie.
 
 // HasQueuedEndpoints reports whether the next batch has endpoints to update, even if it has no request.
 func (v *View) HasQueuedEndpoints() bool {
-	return v.records.Subtree(kindQueuedUpdate.prefix()).Len() > 0
+	return v.records.Count(kindQueuedUpdate.prefix())+v.records.Count(kindTransition.prefix())+v.records.Count(kindRevokedHost.prefix()) > 0
 }
 
-func (t *transaction) updateQueuedEndpoints() {
+// updateQueuedEndpoints returns what remains of budget.
+func (t *transaction) updateQueuedEndpoints(budget int) int {
 	run := queueRun{map[string]int{}, map[trie.Key]bool{}, map[string]int{}}
-	for budget := endpointBudget; budget > 0; {
+	for budget > 0 {
 		var updates []*queuedUpdate
 		for _, value := range t.records.Scan(kindQueuedUpdate.prefix()) {
 			if updates = append(updates, decodeRecord[queuedUpdate](value)); len(updates) == turnsPerScan {
@@ -107,6 +108,7 @@ func (t *transaction) updateQueuedEndpoints() {
 	for _, name := range slices.Sorted(maps.Keys(run.requestedCosts)) {
 		t.chargeEndpointUpdates(name, run.requestedCosts[name]/costPerOpening)
 	}
+	return budget
 }
 
 // chargeEndpointUpdates takes openingCount openings from the rate of a host, which may then be in debt.
@@ -116,7 +118,7 @@ func (t *transaction) chargeEndpointUpdates(hostName string, openingCount int) {
 	}
 	owner, _ := loadHost(t.records, hostName)
 	interval := time.Minute / time.Duration(max(1, t.loadHostGrant(owner).OperationsPerMinute))
-	owner.Openings = max(owner.Openings, rateBucket(t.seal.Age)) + rateBucket(time.Duration(openingCount)*interval)
+	owner.Openings.addDebt(t.seal.Age, time.Duration(openingCount)*interval)
 	t.storeHost(owner)
 }
 
@@ -134,9 +136,8 @@ func (t *transaction) runTurn(record *registry.Incarnation, first trie.Key, budg
 		instanceKeys = append(instanceKeys, makeInstanceKey(decodeRecord[registry.Registration](value).Name))
 	}
 	owner, _ := loadHost(t.records, record.Host)
-	t.rewrittenLeafCount = 0
-	visitedCount := 0
-	for ; visitedCount < len(instanceKeys) && cost+t.rewrittenLeafCount < budget && sharedReadCount < sharedReadsPerScan; visitedCount++ {
+	visitedCount, rewrittenLeafCount := 0, 0
+	for ; visitedCount < len(instanceKeys) && cost < budget && sharedReadCount < sharedReadsPerScan; visitedCount++ {
 		if visitedCount%prefetchCount == 0 {
 			buffer := t.indexes.prefetchKeys[:prefetchCount]
 			t.records.PrefetchValues(buffer[:copy(buffer, instanceKeys[visitedCount:])])
@@ -152,7 +153,14 @@ func (t *transaction) runTurn(record *registry.Incarnation, first trie.Key, budg
 			run.visitedInstances[instanceKeys[visitedCount]] = true
 		}
 		sharedReadCount += otherCount
-		cost += t.updateEndpoint(target, owner, record)
+		isReturn := target.IsHostDown && record.Status == registry.Live
+		t.work = endpointWork{}
+		visitCost := t.updateEndpoint(target, owner, record) + t.countLeafCost()
+		if isReturn && t.rules.ChargesEndpointUpdates {
+			run.requestedCosts[record.Host] -= visitCost
+		}
+		cost += visitCost
+		rewrittenLeafCount += t.work.rewrittenLeafCount
 	}
 	if sharedReadCount > 0 {
 		run.sharedReadCounts[record.Host] = sharedReadCount
@@ -164,10 +172,10 @@ func (t *transaction) runTurn(record *registry.Incarnation, first trie.Key, budg
 	} else {
 		t.records.Delete(makeQueueKey(record))
 	}
-	if record.Status == registry.Live { // the host has requested this turn
-		t.chargeLayoutChanges(owner)
+	if record.Status == registry.Live && !t.rules.BoundsEndpointWork { // the host has requested this turn
+		t.chargeOperations(owner, rewrittenLeafCount)
 	}
-	return max(cost+t.rewrittenLeafCount, 1)
+	return max(cost, 1)
 }
 
 // deferTurn moves record to the end of the queue, past the instances that the batch has visited. It returns its cost.
@@ -188,7 +196,7 @@ func (t *transaction) deferTurn(record *registry.Incarnation, first trie.Key, ru
 }
 
 // updateEndpoint applies the status and rank of record to target, which it has registered. It returns its
-// cost, without that of other instances' leaves.
+// cost, without that of countLeafCost.
 func (t *transaction) updateEndpoint(target *instance, owner *host, record *registry.Incarnation) int {
 	previous, leases := *target, target.Registrations.listElements()
 	if len(leases) > 1 {

@@ -10,6 +10,10 @@ import (
 // batch adds two, so that expiry outpaces creation.
 const baseExpiryBudget = 2048
 
+// baseExpiryLeafBudget bounds, from state version 5 on, the changes of the name trie that the expiries of an empty batch make.
+// Each change by a request adds two.
+const baseExpiryLeafBudget = 8 * baseExpiryBudget
+
 // loadDeadline returns the log age after which a record expires.
 func loadDeadline(key trie.Key, value []byte) time.Duration {
 	switch recordKind(key[0]) {
@@ -39,7 +43,8 @@ func (t *transaction) expireRecords() {
 	if t.rules.ExpiresHosts {
 		t.indexes.resumeDeferredTimers()
 	}
-	for budget > 0 {
+	maxNameCount := baseExpiryLeafBudget + 3*len(t.names)
+	for budget > 0 && (len(t.names) < maxNameCount || !t.rules.BoundsEndpointWork) {
 		timer, found := t.indexes.popTimerBefore(t.seal.Age)
 		if !found {
 			return

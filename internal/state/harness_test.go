@@ -45,6 +45,8 @@ type harness struct {
 	last              *Result
 	// history has the entries of each batch of execute.
 	history [][][]byte
+	// beforeBatch, unless nil, precedes each batch of execute.
+	beforeBatch func([]*schema.Request)
 	// keys holds every private key that the test has derived, and secrets those of the ceremonies.
 	keys    map[schema.PublicKey]ed25519.PrivateKey
 	secrets map[schema.MemberID]*dkg.Secrets
@@ -190,6 +192,9 @@ func (h *harness) verify(requests ...*schema.Request) []VerifiedRequest {
 // execute runs one batch at h.now, and requires that the follower derives the same entries.
 func (h *harness) execute(requests ...*schema.Request) []Outcome {
 	h.Helper()
+	if h.beforeBatch != nil {
+		h.beforeBatch(requests)
+	}
 	before := h.getView()
 	h.last = h.machine.Execute(h.getView().Membership().Members[0].ID, h.now, h.verify(requests...))
 	_, err := h.follower.Replay(h.last.Entries, CheckSignatures)

@@ -213,7 +213,7 @@ func (t *transaction) planEnroll(request *VerifiedRequest, o *schema.Enroll) (ef
 	if found && !previous.Revoked {
 		return nil, schema.Refuse(schema.Conflict, "host %s is enrolled with another key: revoke it first and then create a token, or use another name", o.Host)
 	}
-	if refusal := t.checkBarredToken(previous, request.Author, token); refusal != nil {
+	if refusal := cmp.Or(t.checkBarredToken(previous, request.Author, token), t.checkLeasesHaveEnded(o.Host)); refusal != nil {
 		return nil, refusal
 	}
 	return func() {

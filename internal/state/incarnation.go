@@ -34,6 +34,8 @@ type hostIncarnations struct {
 	HasOpened bool
 	// ChargedCertificates is sorted by End.
 	ChargedCertificates immutableList[expiryCount]
+	// Rewrites pays, from state version 5 on, for the leaves of other instances that the requests of the host rewrite.
+	Rewrites rateBucket
 }
 
 func wireHostIncarnations(c *wire.Codec, h *hostIncarnations) {
@@ -42,6 +44,7 @@ func wireHostIncarnations(c *wire.Codec, h *hostIncarnations) {
 	h.Openings.Wire(c)
 	c.Bool(&h.HasOpened)
 	wireImmutableList(c, &h.ChargedCertificates, maxExpiryCounts)
+	wire.Extension(c, &h.Rewrites, wire.Int64)
 }
 
 func (h *hostIncarnations) isDown() bool { return h.LiveCount == 0 && h.MarkIndex != 0 }

@@ -26,6 +26,8 @@ type indexes struct {
 	// owned has the keys of the instances of each host.
 	owned     map[nameDigest]keyList
 	ownedKeys keyStore
+	// revokedLeases caches, by revoked host, a sorted superset of its remaining keys.
+	revokedLeases map[string][]trie.Key
 
 	*recordCache
 	services       serviceIndex
@@ -46,8 +48,8 @@ type ownershipChange struct {
 
 func newIndexes() *indexes {
 	return &indexes{
-		owned: map[nameDigest]keyList{}, recordCache: newRecordCache(),
-		services: serviceIndex{byDigest: map[nameDigest]indexedService{}},
+		owned: map[nameDigest]keyList{}, revokedLeases: map[string][]trie.Key{}, recordCache: newRecordCache(),
+		services: serviceIndex{byDigest: map[nameDigest]indexedService{}, withdrawn: map[nameDigest]*withdrawnKeys{}},
 	}
 }
 
@@ -136,6 +138,7 @@ func (x *indexes) rollBack() {
 		x.changeOwnership(ownershipChange{change.host, change.instance, !change.isRemoval})
 	}
 	x.services.rollBack()
+	clear(x.revokedLeases)
 	x.minRequestExpiry = 0
 	x.removeAll()
 	x.commit()

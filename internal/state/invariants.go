@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -46,6 +45,7 @@ func (m *Machine) CheckInvariants() error {
 	c.checkIncarnations()
 	c.checkIndexBlocks()
 	c.checkPublication()
+	c.checkTransitions()
 	c.checkNames()
 	if len(m.recent) == 0 || m.recent[len(m.recent)-1].sealedView.Load() != nil {
 		c.checkIndexes(m.indexes)
@@ -116,7 +116,8 @@ func (c *invariantChecker) checkHosts() {
 		c.require(int(record.InstanceCount) == leaseCount, "host %s has InstanceCount %d and %d leases", name, record.InstanceCount, leaseCount)
 		c.require(record.LiveCount == liveCounts[name], "host %s has LiveCount %d and %d live incarnations", name, record.LiveCount, liveCounts[name])
 		if record.Revoked {
-			c.require(leaseCount == 0 && record.LiveCount == 0, "revoked host %s has a lease or a live incarnation", name)
+			isEndingLeases := c.isStored(kindRevokedHost.nameKey(name), &revokedHost{name})
+			c.require((leaseCount == 0 || isEndingLeases) && record.LiveCount == 0, "revoked host %s has a lease or a live incarnation", name)
 			continue
 		}
 		enrolledCount++
@@ -249,10 +250,12 @@ func (c *invariantChecker) checkIndexes(actual *indexes) {
 		first, _ := loadRecord[instance](c.view.records, keys[0])
 		c.require(slices.Equal(actual.ownedKeys.listKeys(actual.owned[digest]), keys), "the indexed instances of host %s differ from its leases", first.Host)
 	}
-	isSameService := func(a, b indexedService) bool {
-		return a.counts == b.counts && slices.Equal(actual.services.keys.listKeys(a.keys), c.indexes.services.keys.listKeys(b.keys))
+	c.require(len(actual.services.byDigest) == len(c.indexes.services.byDigest) && len(actual.services.withdrawn) == len(c.indexes.services.withdrawn),
+		"the service index has other services than the instances")
+	for digest, service := range c.indexes.services.byDigest {
+		c.require(actual.services.byDigest[digest].counts == service.counts && slices.Equal(actual.services.listKeys(digest), c.indexes.services.listKeys(digest)),
+			"the service index differs from the instances")
 	}
-	c.require(maps.EqualFunc(actual.services.byDigest, c.indexes.services.byDigest, isSameService), "the service index differs from the instances")
 	expectedCount := c.indexes.services.endpointCount
 	c.require(actual.services.endpointCount == expectedCount && c.view.endpointCount == expectedCount,
 		"the index counts %d endpoints and the View %d, expected %d", actual.services.endpointCount, c.view.endpointCount, expectedCount)

@@ -52,7 +52,7 @@ func (t *transaction) planLease(request *VerifiedRequest, target *instance, id s
 	if issue, isIssue := request.Operation.(*schema.Issue); isIssue {
 		r.lifetime = t.chooseLifetime(r, issue)
 	}
-	if refusal := cmp.Or(t.checkLease(r), t.chargeHost(host, grant)); refusal != nil {
+	if refusal := cmp.Or(t.checkLease(r), t.checkRewriteRate(r), t.chargeHost(host, grant)); refusal != nil {
 		return nil, refusal
 	}
 	if t.scratch.applyLease == nil {
@@ -194,7 +194,7 @@ func (t *transaction) checkInstance(request *VerifiedRequest, target *instance, 
 	case target.Revoked:
 		return schema.Refuse(schema.Unauthorized, "instance %s is revoked: use another instance ID", target.Name)
 	case target.Host != "" && target.Host != host.Name:
-		return t.refuseHeldInstance(target)
+		return cmp.Or(t.checkLeasesHaveEnded(target.Host), t.refuseHeldInstance(target))
 	case changesEndpoint && t.rules.SequencesByLogSize:
 		return checkSequence(request, computeMaxSequenceBefore(target.LatestIndex), "instance", &target.Name)
 	default:

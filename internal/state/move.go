@@ -15,7 +15,7 @@ func (t *transaction) findMoveMark(target *instance, author *host) int64 {
 	}
 	holder, _ := loadHost(t.records, target.Host)
 	switch leases := target.Registrations.listElements(); {
-	case holder.LiveCount > 0 || holder.hasLiveSender():
+	case holder.Revoked || holder.LiveCount > 0 || holder.hasLiveSender():
 		return 0
 	case holder.isDown():
 		return holder.MarkIndex

@@ -27,6 +27,20 @@ func (c *invariantChecker) checkNames() {
 	}
 }
 
+// checkTransitions requires that each counts the endpoints in its range, is unfinished, and leaves its name a member.
+func (c *invariantChecker) checkTransitions() {
+	for key, value := range c.view.records.Subtree(kindTransition.prefix()).All() {
+		record := decodeRecord[transition](value)
+		var keptCounts familyCounts
+		for keptKey := range c.indexes.services.getDownKeys(record.Name).scanBelow(record.End) {
+			keptCounts.addAddress(c.instances[keptKey].Address, 1)
+		}
+		summary := loadSummary(c.view.records, record.Name, c.indexes.services.getService(record.Name).counts)
+		c.require(key == kindTransition.nameKey(record.Name) && summary.kept.Counts == keptCounts && summary.isInTransition() && summary.countMembers().getTotal() > 0,
+			"the transition of %s keeps %v endpoints, and its range has %v of %v", record.Name, record.Counts, keptCounts, summary.counts)
+	}
+}
+
 func (c *invariantChecker) deriveInstanceLeaves() (leaves []nametrie.Leaf) {
 	rules := c.view.cluster.getRules()
 	for _, record := range c.instances {
@@ -34,12 +48,12 @@ func (c *invariantChecker) deriveInstanceLeaves() (leaves []nametrie.Leaf) {
 			continue
 		}
 		for _, name := range listChangedNames(new(instance), record) {
-			counts := c.indexes.services.getService(name).counts
-			leaves = record.appendLeaves(leaves, name, c.hosts[record.Host].Datacenter, counts.getLayout(rules))
-			if rules.FlagsUnavailableNames && counts.isUnavailable() {
+			summary := loadSummary(c.view.records, name, c.indexes.services.getService(name).counts)
+			leaves = record.appendLeaves(leaves, name, c.hosts[record.Host].Datacenter, summary.getLayout(rules))
+			if rules.FlagsUnavailableNames && summary.isUnavailable() {
 				leaves = append(leaves, nametrie.MakeUnavailabilityLeaf(name))
 			}
-			if name == record.Name.Service && counts.isListedAsDualStack(rules) && nametrie.CanListAsDualStack(name) {
+			if name == record.Name.Service && summary.isListedAsDualStack(rules) && nametrie.CanListAsDualStack(name) {
 				leaves = append(leaves, nametrie.Leaf{Endpoint: *nametrie.MakeDualStackEndpoint(name)})
 			}
 		}

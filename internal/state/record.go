@@ -53,6 +53,9 @@ const (
 	kindRevocationHistory recordKind = 52
 
 	kindKeyActivity recordKind = 56
+
+	kindTransition  recordKind = 60
+	kindRevokedHost recordKind = 61
 )
 
 // newRecord returns an empty record of a kind, or nil for an unknown kind.
@@ -100,6 +103,10 @@ func newRecord(kind recordKind) wire.Message {
 		return new(indexBlock)
 	case kindRevocationHistory:
 		return new(revocationHistory)
+	case kindTransition:
+		return new(transition)
+	case kindRevokedHost:
+		return new(revokedHost)
 	case kindForgottenHead:
 		return new(forgottenHead)
 	case kindForgottenPage:
@@ -206,6 +213,11 @@ func (b *rateBucket) takeToken(age, interval time.Duration, burst uint32) (wait 
 	}
 	*b = rateBucket(fullAt)
 	return 0
+}
+
+// addDebt takes what the bucket gains in duration, even if it has less.
+func (b *rateBucket) addDebt(age, duration time.Duration) {
+	*b = rateBucket(max(time.Duration(*b), age) + duration)
 }
 
 func refuseRate(wait time.Duration, format string, arguments ...any) *schema.Refusal {

@@ -183,10 +183,10 @@ func (t *transaction) withdrawRegistration(target *instance, owner *host, incarn
 	}
 }
 
-// chargeRegistrationReads counts each registration of target as a rewritten leaf, for a removal that finds nothing of its author.
+// chargeRegistrationReads counts each registration of target toward the host's operations, for a removal that finds nothing of its author.
 // Every other request that reads many takes a token of the host's allowance, or undoes one that has.
 func (t *transaction) chargeRegistrationReads(target *instance) {
-	t.rewrittenLeafCount += len(target.Registrations.listElements())
+	t.work.registrationReadCount += len(target.Registrations.listElements())
 }
 
 // dropRegistrations deletes those of target for which isDeleted holds, and updates its endpoint. Requester may be nil.

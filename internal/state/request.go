@@ -44,13 +44,9 @@ func (t *transaction) executeRequest(request *VerifiedRequest, outcome *Outcome)
 	if apply == nil {
 		return
 	}
-	t.rewrittenLeafCount = 0
+	t.work = endpointWork{}
 	apply()
-	if t.rewrittenLeafCount > unchargedLeafCount {
-		if author, _, refusal := t.loadAuthorHost(request); refusal == nil {
-			t.chargeLayoutChanges(author)
-		}
-	}
+	t.chargeRequestWork(request)
 	if getTargetName(request) == nil { // otherwise the instance record has it
 		t.storeRecord(makeRequestKey(request), &committedRequest{outcome.Index})
 	}

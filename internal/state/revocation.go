@@ -94,8 +94,8 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		t.revokeCertificates(released)
 		for _, target := range leases {
 			t.revokeCertificates(t.listLeaseCertificates(target))
-			t.endLease(target)
 		}
+		t.endRevokedLeases(o.Host)
 	}, refusal
 }
 

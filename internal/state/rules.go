@@ -167,6 +167,12 @@ type Rules struct {
 	FlagsUnavailableNames bool `since:"5"`
 	// A later enrolment of the name of its last host does not keep a revoked instance blocked.
 	BlocksInstancesPerEnrolment bool `since:"5"`
+
+	// State version 5: work per batch.
+
+	// A change moves at most maxMovedEndpoints others, a batch ends a bounded number of revoked leases,
+	// every budget counts leaves, and a host's rewritten leaves have their own rate.
+	BoundsEndpointWork bool `since:"5"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

@@ -5,26 +5,37 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
 
 // familyCounts counts endpoints by address family.
-type familyCounts struct{ ipv4, ipv6 int32 }
+type familyCounts struct{ ipv4, ipv6 uint32 }
 
 func (c familyCounts) getTotal() int { return int(c.ipv4 + c.ipv6) }
+
+func (c *familyCounts) Wire(codec *wire.Codec) {
+	wire.Uint32(codec, &c.ipv4)
+	wire.Uint32(codec, &c.ipv6)
+}
+
+// addAddress adds count, which may be negative, to the family of address.
+func (c *familyCounts) addAddress(address string, count int32) {
+	if strings.HasPrefix(address, "[") {
+		c.ipv6 += uint32(count)
+	} else {
+		c.ipv4 += uint32(count)
+	}
+}
 
 // endpointCounts counts the endpoints of one service that have each status.
 type endpointCounts [statusCount]familyCounts
 
 // addEndpoint adds count times the endpoint of target, if it has one under name.
 func (c *endpointCounts) addEndpoint(name string, target *instance, count int32) {
-	switch {
-	case !target.hasEndpointUnder(name):
-	case strings.HasPrefix(target.Address, "["):
-		c[target.getStatus()].ipv6 += count
-	default:
-		c[target.getStatus()].ipv4 += count
+	if target.hasEndpointUnder(name) {
+		c[target.getStatus()].addAddress(target.Address, count)
 	}
 }
 
@@ -37,9 +48,12 @@ func (c *endpointCounts) getTotal() (total int) {
 
 type indexedService struct {
 	counts endpointCounts
-	// keys are those of the instances with an endpoint.
-	keys keyList
+	// upKeys are those of the instances whose endpoint has statusUp.
+	upKeys keyList
 }
+
+// withdrawnKeys has the keys of a service's instances by their status, other than statusUp.
+type withdrawnKeys [statusCount]sortedKeySet
 
 // A nameDigest stands for a name in a map without pointers, which Go's collector does not scan. Its seeds are
 // secret, so two of n names collide with a probability of n^2 / 2^129.
@@ -51,7 +65,7 @@ func hashName(name string) nameDigest {
 	return nameDigest{maphash.String(nameSeeds[0], name), maphash.String(nameSeeds[1], name)}
 }
 
-// A serviceChange sets the counts of a service. If their total changes, the instance gains or loses its endpoint.
+// A serviceChange sets the counts of a service. The instance gains or loses each status whose count changes.
 type serviceChange struct {
 	service  string
 	instance trie.Key
@@ -61,8 +75,10 @@ type serviceChange struct {
 // A serviceIndex is the part of the indexes that describes each service with an endpoint. An alias
 // is indexed as a service whose name has schema.AliasPrefix.
 type serviceIndex struct {
-	byDigest      map[nameDigest]indexedService
-	keys          keyStore
+	byDigest map[nameDigest]indexedService
+	keys     keyStore
+	// withdrawn has only the services with an endpoint that is not up.
+	withdrawn     map[nameDigest]*withdrawnKeys
 	endpointCount int
 	// changes, applied in reverse, undo the current transaction.
 	changes []serviceChange
@@ -94,39 +110,58 @@ func (x *serviceIndex) replaceEndpoint(name string, previous, next *instance) (b
 }
 
 func (x *serviceIndex) applyChange(service indexedService, change *serviceChange) {
-	gain := change.counts.getTotal() - service.counts.getTotal()
-	if gain != 0 {
-		x.keys.update(&service.keys, &change.instance, gain < 0)
+	digest := hashName(change.service)
+	for status := range statusCount {
+		switch gain := change.counts[status].getTotal() - service.counts[status].getTotal(); {
+		case gain == 0:
+		case status == statusUp:
+			x.keys.update(&service.upKeys, &change.instance, gain < 0)
+		case gain < 0:
+			x.withdrawn[digest][status].removeKey(change.instance)
+			if change.counts.getTotal() == change.counts[statusUp].getTotal() {
+				delete(x.withdrawn, digest)
+			}
+		default:
+			if x.withdrawn[digest] == nil {
+				x.withdrawn[digest] = new(withdrawnKeys)
+			}
+			x.withdrawn[digest][status].addKey(change.instance)
+		}
 	}
 	if !strings.HasPrefix(change.service, schema.AliasPrefix) {
-		x.endpointCount += gain
+		x.endpointCount += change.counts.getTotal() - service.counts.getTotal()
 	}
-	if service.counts = change.counts; service.keys.head == 0 {
-		delete(x.byDigest, hashName(change.service))
+	if service.counts = change.counts; service.counts.getTotal() == 0 {
+		delete(x.byDigest, digest)
 	} else {
-		x.byDigest[hashName(change.service)] = service
+		x.byDigest[digest] = service
 	}
 }
 
-// listInstances returns the stored instances of service that have an endpoint, in key order.
-func (x *serviceIndex) listInstances(records recordStore, service string) (instances []*instance) {
-	keys := x.keys.listKeys(x.getService(service).keys)
-	for index, key := range keys {
-		if index%prefetchCount == 0 {
-			records.PrefetchValues(slices.Clone(keys[index:min(index+prefetchCount, len(keys))]))
-		}
-		if value, found := records.Get(key); found {
-			instances = append(instances, decodeInstance(key, value))
+// getDownKeys returns those of the instances of name whose endpoint has statusHostDown. The next change invalidates the result.
+func (x *serviceIndex) getDownKeys(name string) sortedKeySet {
+	if keys := x.withdrawn[hashName(name)]; keys != nil {
+		return keys[statusHostDown]
+	}
+	return nil
+}
+
+// listKeys returns those of all instances with an endpoint under a name, in the order of status and key.
+func (x *serviceIndex) listKeys(digest nameDigest) []trie.Key {
+	keys := x.keys.listKeys(x.byDigest[digest].upKeys)
+	if withdrawn := x.withdrawn[digest]; withdrawn != nil {
+		for _, set := range withdrawn {
+			keys = slices.AppendSeq(keys, set.scanRange(trie.Key{}, instanceKeyEnd))
 		}
 	}
-	return slices.DeleteFunc(instances, func(record *instance) bool { return !record.hasEndpointUnder(service) })
+	return keys
 }
 
 // listNames returns the services and aliases for whose counts isSelected holds, in any order.
 func (x *serviceIndex) listNames(records recordSource, isSelected func(*endpointCounts) bool) (names []string) {
 	for digest, service := range x.byDigest {
 		if isSelected(&service.counts) {
-			record, _ := loadRecord[instance](records, x.keys.listKeys(service.keys)[0])
+			record, _ := loadRecord[instance](records, x.listKeys(digest)[0])
 			names = append(names, slices.DeleteFunc(listChangedNames(new(instance), record), func(name string) bool { return hashName(name) != digest })...)
 		}
 	}

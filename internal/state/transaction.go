@@ -51,8 +51,10 @@ type transaction struct {
 	terms schema.CertificateTerms
 	// issuance is the validity period of that certificate.
 	issuance schema.Issuance
-	// rewrittenLeafCount counts the leaves that changes of a layout have rewritten in the current request.
-	rewrittenLeafCount int
+	// work is that of the current request or step of a queue.
+	work endpointWork
+	// revokedLeaseCost is the part of endpointBudget that the leases of revoked hosts have used.
+	revokedLeaseCost int
 	// markCount counts the incarnations that the batch has marked down, and updatedEndpointCount the queued endpoints that it has visited.
 	markCount, updatedEndpointCount int
 	// unrequestedChangeCount is the batch's part of View.CountUnrequestedChanges.
@@ -116,7 +118,8 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	requestedNameCount := len(t.names)
 	t.advanceLoss()
 	t.expireRecords()
-	t.updateQueuedEndpoints()
+	t.continueRevocations()
+	t.advanceTransitions(t.updateQueuedEndpoints(endpointBudget))
 	t.unrequestedChangeCount = len(t.names) - requestedNameCount + len(t.indexes.popped) + t.updatedEndpointCount
 	t.settleIncarnations()
 	t.advanceCeremony()

@@ -24,24 +24,25 @@ func computeLeaseOrder(name instanceName) []byte {
 	return hash[5:]
 }
 
-// updateQueuedEndpoints spends the budget of the slot whose seal is at sealIndex.
-func (m *nameModel) updateQueuedEndpoints(sealIndex int64) {
-	counts, visited := map[string]*statusCounts{}, map[*lease]bool{}
-	for budget := endpointBudget; budget > 0 && len(m.queue) > 0; {
+// updateQueuedEndpoints spends the budget of the slot whose seal is at sealIndex, and returns the remainder.
+func (m *nameModel) updateQueuedEndpoints(sealIndex int64) int {
+	budget, visited := endpointBudget, map[*lease]bool{}
+	for budget > 0 && len(m.queue) > 0 {
 		owners := slices.SortedFunc(maps.Keys(m.queue), func(a, b *incarnation) int {
 			return cmp.Or(cmp.Compare(m.queue[a].position, m.queue[b].position), cmp.Compare(a.index, b.index))
 		})
 		for _, owner := range owners[:min(len(owners), turnsPerScan)] {
 			if budget > 0 {
-				budget -= m.runTurn(owner, budget, sealIndex, counts, visited)
+				budget -= m.runTurn(owner, budget, sealIndex, visited)
 			}
 		}
 	}
+	return budget
 }
 
 // runTurn updates the next endpoints of owner, and returns the part of budget that it has used. Visited has the shared
 // leases that the slot has updated.
-func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, counts map[string]*statusCounts, visited map[*lease]bool) (cost int) {
+func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, visited map[*lease]bool) (cost int) {
 	leases := slices.DeleteFunc(slices.Collect(maps.Keys(owner.leases)), func(l *lease) bool { return bytes.Compare(l.order, m.queue[owner].first) < 0 })
 	slices.SortFunc(leases, func(a, b *lease) int { return bytes.Compare(a.order, b.order) })
 	delete(m.queue, owner)
@@ -57,48 +58,12 @@ func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, cou
 		visited[l] = len(l.registrations) > 1 && m.slotStateVersion >= 5
 		cost += len(l.registrations)
 		wasDown := l.isDown()
-		if cost += m.updateEndpoint(l, counts); l.address != "" && l.isDown() != wasDown {
+		if cost += m.changeLease(l, true, l.showRegistration); l.address != "" && l.isDown() != wasDown {
 			cost += statusChangeCost
 		}
 		m.updateCount++
 	}
 	return max(cost, 1)
-}
-
-// updateEndpoint selects the registration of l again. It returns the number of other instances' leaves that this rewrites.
-// Counts caches those of the services and aliases that the slot has updated.
-func (m *nameModel) updateEndpoint(l *lease, counts map[string]*statusCounts) (leafCount int) {
-	if len(l.registrations) == 1 && (l.shown == nil || l.isShownDown == l.shown.isDown) {
-		return 0
-	}
-	previous, names := *l, map[string]bool{l.service: true}
-	for _, r := range l.registrations {
-		for _, alias := range slices.Concat(l.aliases, r.options.aliases) {
-			names["@"+alias] = true
-		}
-	}
-	for name := range names {
-		if counts[name] == nil {
-			counts[name] = new(statusCounts)
-			for _, other := range m.listLeasesUnder(name) {
-				counts[name].addLease(other, name, 1)
-			}
-		}
-	}
-	l.showRegistration()
-	for name := range names {
-		before := counts[name].getLayout()
-		counts[name].addLease(&previous, name, -1)
-		counts[name].addLease(l, name, 1)
-		if after := counts[name].getLayout(); after != before {
-			for _, other := range m.listLeasesUnder(name) {
-				if other != l {
-					leafCount += max(before.countLeaves(other, name), after.countLeaves(other, name))
-				}
-			}
-		}
-	}
-	return leafCount
 }
 
 // listLeasesUnder returns the leases with an endpoint under name, which is a service, or @ and an alias.
@@ -108,8 +73,8 @@ func (m *nameModel) listLeasesUnder(name string) (leases []*lease) {
 		services = slices.Collect(maps.Keys(m.leases))
 	}
 	for _, service := range services {
-		for _, l := range m.leases[service] {
-			if l.hasEndpointUnder(name) {
+		for instance, l := range m.leases[service] {
+			if l.hasEndpointUnder(name) && (l.endAge >= m.age || m.getLease(instanceName{service, instance}).hasEndpointUnder(name)) {
 				leases = append(leases, l)
 			}
 		}
@@ -122,39 +87,25 @@ func (l *lease) hasEndpointUnder(name string) bool {
 	return l.address != "" && l.holder != nil && (!isAlias || slices.Contains(l.aliases, alias))
 }
 
-// statusCounts counts the healthy endpoints of a service or alias.
-type statusCounts struct{ up, down int }
-
-func (c *statusCounts) addLease(l *lease, name string, count int) {
-	switch {
-	case !l.hasEndpointUnder(name) || l.isUnhealthy:
-	case l.isDown():
-		c.down += count
-	default:
-		c.up += count
+// endRevokedLeases ends those of revoked, which may be nil, while the slot has budget for them.
+func (m *nameModel) endRevokedLeases(revoked *host) {
+	leases := m.listLeases(revoked)
+	slices.SortFunc(leases, func(a, b *lease) int { return cmp.Compare(a.keyOrder, b.keyOrder) })
+	delete(m.revokedHosts, revoked)
+	for _, l := range leases {
+		if m.slotStateVersion >= 5 && m.revokedLeaseCost >= endpointBudget {
+			m.revokedHosts[revoked] = true
+			return
+		}
+		m.revokedLeaseCost += 1 + statusChangeCost + m.changeLease(l, m.slotStateVersion >= 5, l.endLease)
+		m.updateCount++
 	}
 }
 
-// A layout is what the leaves of one endpoint depend on, of the others of its service or alias.
-type layout struct{ keepsDown, isLarge bool }
-
-func (c *statusCounts) getLayout() layout {
-	return layout{keepsDown: c.up == 0 && c.down > 0, isLarge: cmp.Or(c.up, c.down) > sampleSize}
-}
-
-func (t layout) countLeaves(l *lease, name string) int {
-	isMember, isAlias, copyCount := !l.isUnhealthy && (!l.isDown() || t.keepsDown), strings.HasPrefix(name, "@"), 1
-	if t.isLarge {
-		copyCount = 2
-	}
-	switch {
-	case isAlias && !isMember:
-		return 0
-	case !isMember:
-		return 1 + len(l.listDetailChunks())
-	case isAlias:
-		return copyCount
-	default:
-		return copyCount*(1+len(l.ports)+len(l.tags)) + len(l.listDetailChunks())
+func (m *nameModel) continueRevocations() {
+	for _, revoked := range slices.SortedFunc(maps.Keys(m.revokedHosts), func(a, b *host) int { return cmp.Compare(computeKeyOrder(a.name), computeKeyOrder(b.name)) }) {
+		if m.revokedLeaseCost < endpointBudget {
+			m.endRevokedLeases(revoked)
+		}
 	}
 }

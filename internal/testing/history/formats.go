@@ -142,10 +142,10 @@ func (m *membership) findMember(id uint64) (member, bool) {
 
 // A seal has its time and age in milliseconds.
 type seal struct {
-	encoded                         []byte
-	generation, stateVersion, epoch uint64
-	time, age                       int64
-	membershipDigest, nameRoot      tlog.Hash
+	encoded                               []byte
+	generation, stateVersion, epoch, slot uint64
+	time, age                             int64
+	membershipDigest, nameRoot            tlog.Hash
 }
 
 func (d *decoder) readSeal() (s seal) {
@@ -153,7 +153,7 @@ func (d *decoder) readSeal() (s seal) {
 	if d.readMarker() {
 		s.generation = d.readUnsigned(8)
 	}
-	s.stateVersion, s.epoch, _ = d.readUnsigned(2), d.readUnsigned(8), d.readFixed(8+2)
+	s.stateVersion, s.epoch, s.slot, _ = d.readUnsigned(2), d.readUnsigned(8), d.readUnsigned(8), d.readFixed(2)
 	s.time, s.age, s.membershipDigest, s.nameRoot, _ = d.readInt64(), d.readInt64(), d.readHash(), d.readHash(), d.readHash()
 	s.encoded = d.getBytesSince(start)
 	return s

@@ -256,10 +256,12 @@ func (m *incarnationModel) applyLapses(age int64) {
 			}
 		}
 	}
+	cost := 0
 	for l := range updated {
 		l.showRegistration()
+		cost += max(1, l.optionLeafCount/2)
 	}
-	m.lapseBacklog = max(0, m.lapseBacklog+len(updated)-lapseBudget)
+	m.lapseBacklog = max(0, m.lapseBacklog+cost-lapseBudget)
 	m.hasHadLapseBacklog = m.hasHadLapseBacklog || m.lapseBacklog > 0
 }
 

@@ -17,6 +17,9 @@ import (
 // tombstone that is due. With more, a lapsed lease may remain for an unspecified number of batches.
 const maxExactInstanceCount = 1024
 
+// maxExactOptionLeafCount is the same limit for the leaves of the options in the services with a lapse. The lapses of a slot change each at most four times.
+const maxExactOptionLeafCount = 2048
+
 // instanceRetention is how long the state keeps an instance after its last request, in milliseconds.
 const instanceRetention = 3_600_000
 
@@ -43,6 +46,10 @@ type lease struct {
 	service string
 	// order is that of an incarnation's leases in the queue.
 	order []byte
+	// keyOrder is that of the leases of a revoked host, and of the marked endpoints of a name.
+	keyOrder string
+	// optionLeafCount is the most ports, tags, aliases and chunks of details that it has had.
+	optionLeafCount int
 	// holder is nil once the lease has ended.
 	holder *host
 	// address is empty without an endpoint.
@@ -84,14 +91,23 @@ type nameModel struct {
 	grants              map[string]grant
 	tokenGroups         map[publicKey]string
 	// leases holds every instance that the log has named, by service and instance.
-	leases        map[string]map[string]*lease
-	instanceCount int
+	leases                         map[string]map[string]*lease
+	instanceCount, optionLeafCount int
+	// hasHadLeafBacklog is set once the lapses of a slot may have exceeded its budget of leaves.
+	hasHadLeafBacklog bool
+	// gradualNames has the services and aliases with more than maxMovedEndpoints marked endpoints, from state version 5 on.
+	// cachedCounts has those that the requests or the queues of this slot have counted.
+	gradualNames, cachedCounts map[string]*statusCounts
+	// revokedHosts has those that may still have leases. revokedLeaseCost is what the slot has spent on them.
+	revokedHosts     map[*host]bool
+	revokedLeaseCost int
 }
 
 func newNameModel(g genesis) *nameModel {
 	return &nameModel{
 		parameters: g.parameters, domain: g.domain, hosts: map[publicKey]*host{}, hostsByName: map[string]*host{}, grants: map[string]grant{},
 		tokenGroups: map[publicKey]string{}, leases: map[string]map[string]*lease{},
+		gradualNames: map[string]*statusCounts{}, cachedCounts: map[string]*statusCounts{}, revokedHosts: map[*host]bool{},
 		incarnationModel: incarnationModel{
 			incarnationsByID: map[int64]*incarnation{}, incarnationsByIndex: map[uint64]*incarnation{}, openBlocks: map[string][]uint64{},
 			queue: map[*incarnation]queuedUpdate{},
@@ -99,7 +115,32 @@ func newNameModel(g genesis) *nameModel {
 	}
 }
 
-func (m *nameModel) isExact() bool { return m.instanceCount <= maxExactInstanceCount }
+func (m *nameModel) isExact() bool {
+	return m.instanceCount <= maxExactInstanceCount && !m.hasHadLeafBacklog
+}
+
+// noteLapsingLeaves precedes the lapses of a slot with age.
+func (m *nameModel) noteLapsingLeaves(age int64) {
+	if !m.isExact() || m.slotStateVersion < 5 || m.optionLeafCount <= maxExactOptionLeafCount {
+		return
+	}
+	lapsingNames, leafCounts := map[string]bool{}, map[string]int{}
+	for _, leases := range m.leases {
+		for _, l := range leases {
+			isLapsing := l.endAge < age && l.endAge >= m.age || slices.ContainsFunc(l.registrations, func(r *registration) bool { return r.endAge < age })
+			if l.address != "" {
+				leafCounts[l.service] += l.optionLeafCount
+				lapsingNames[l.service] = lapsingNames[l.service] || isLapsing
+			}
+		}
+	}
+	maps.DeleteFunc(leafCounts, func(service string, _ int) bool { return !lapsingNames[service] })
+	total := 0
+	for _, count := range leafCounts {
+		total += count
+	}
+	m.hasHadLeafBacklog = total > maxExactOptionLeafCount
+}
 
 // getLease returns the lease of name at the current age.
 func (m *nameModel) getLease(name instanceName) *lease {
@@ -108,7 +149,7 @@ func (m *nameModel) getLease(name instanceName) *lease {
 	}
 	l := m.leases[name.service][name.instance]
 	if l == nil {
-		l = &lease{service: name.service, order: computeLeaseOrder(name)}
+		l = &lease{service: name.service, order: computeLeaseOrder(name), keyOrder: computeKeyOrder(name.service + "/" + name.instance)}
 		m.leases[name.service][name.instance] = l
 		m.instanceCount++
 	}
@@ -150,17 +191,22 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 		m.parameters = s.recovery.parameters
 		m.stateVersion = version
 	}
-	m.slotStateVersion = m.stateVersion
+	isRaised := m.slotStateVersion < 5 && m.stateVersion >= 5
+	m.slotStateVersion, m.revokedLeaseCost = m.stateVersion, 0
+	clear(m.cachedCounts)
+	if isRaised {
+		m.findGradualNames()
+	}
 	for _, r := range s.requests {
-		var granted grant
-		if author := m.hosts[r.author]; author != nil {
-			granted = m.grants[author.group]
-			m.applyHostRequest(r, author, s.seal.age)
-		}
+		author := m.hosts[r.author]
 		if r.tag == tagIssue || r.tag == tagIssueJWT {
+			var granted grant
+			if author != nil {
+				granted = m.grants[author.group]
+			}
 			err = errors.Join(err, granted.checkIssue(r, m.domain))
 		}
-		m.applyRequest(r, s.seal.age, quorum)
+		m.applyEntry(r, author, s.seal.age, quorum)
 	}
 	m.repeatRevocations(s)
 	if m.stateVersion > 1 {
@@ -169,13 +215,37 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 			m.revocationListIndex = s.size - 1
 		}
 	}
+	m.noteLapsingLeaves(s.seal.age)
 	m.applyLapses(s.seal.age)
+	m.age = s.seal.age
+	m.recountLapsedNames()
 	if s.recovery == nil {
-		m.updateQueuedEndpoints(s.size - 1)
+		m.continueRevocations()
+		m.advanceTransitions(s.seal.slot, m.updateQueuedEndpoints(s.size-1))
 	}
 	m.settleIncarnations(s.size - int64(len(s.entries)))
-	m.age = s.seal.age
 	return err
+}
+
+// applyEntry applies r, whose author is nil unless it is a host.
+func (m *nameModel) applyEntry(r *request, author *host, age int64, quorum int) {
+	apply := func() {
+		if author != nil {
+			m.applyHostRequest(r, author, age)
+		}
+		m.applyRequest(r, age, quorum)
+	}
+	isRevocation := r.tag == tagRevokeInstance || r.tag == tagRevokeCertificate && !r.keepsInstance
+	if !isRevocation && !slices.Contains([]byte{tagIssue, tagRegister, tagDeregister, tagRelease}, byte(r.tag)) {
+		apply()
+		return
+	}
+	l := m.getLease(r.name)
+	m.changeLease(l, false, apply)
+	if count := r.options.countLeaves(); count > l.optionLeafCount {
+		m.optionLeafCount += count - l.optionLeafCount
+		l.optionLeafCount = count
+	}
 }
 
 // applyHostRequest applies the effects of r that depend on its author.
@@ -260,9 +330,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 	case tagRevokeHost, tagRevokeHostAndTokens:
 		revoked := m.hostsByName[r.subject]
 		maps.DeleteFunc(m.hosts, func(_ publicKey, h *host) bool { return h == revoked })
-		for _, l := range m.listLeases(revoked) {
-			l.endLease()
-		}
+		m.endRevokedLeases(revoked)
 		for _, ended := range m.incarnationsByIndex {
 			if ended.host == revoked {
 				ended.isDown, m.queue[ended] = true, queuedUpdate{position: r.index}
@@ -276,7 +344,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 func (m *nameModel) removeRelays(group string) {
 	for _, h := range m.hosts {
 		if l := m.leases[relayGrant+"."+h.datacenter][h.name]; l != nil && h.group == group {
-			l.endLease()
+			m.changeLease(l, false, l.endLease)
 		}
 	}
 }

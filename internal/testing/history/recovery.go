@@ -73,7 +73,7 @@ func (m *nameModel) repeatRevocations(s slot) {
 	for _, lost := range s.recovery.revocations {
 		if repeated := *lost; repeated.tag != tagSetGroup || len(m.grants[repeated.subject].services) > 0 {
 			repeated.index = s.size - 1
-			m.applyRequest(&repeated, s.seal.age, 0)
+			m.applyEntry(&repeated, nil, s.seal.age, 0)
 		}
 	}
 }

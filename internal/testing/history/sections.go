@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -43,6 +44,15 @@ type endpointOptions struct {
 	tags []string
 	// labels is the encoding of the tags and the metadata, or empty.
 	labels string
+}
+
+// countLeaves bounds the leaves that o adds to an endpoint of a small service.
+func (o *endpointOptions) countLeaves() int {
+	count := len(o.ports) + len(o.tags) + len(o.aliases)
+	if o.labels != "" {
+		count += 2 + len(o.labels)/254
+	}
+	return count
 }
 
 func (d *decoder) readNameAndOptions() (instanceName, endpointOptions) {
@@ -94,7 +104,7 @@ func (m *nameModel) listMembers(service string) map[string]*lease {
 	for instance := range m.leases[service] {
 		leases[instance] = m.getLease(instanceName{service, instance})
 	}
-	return selectMembers(leases)
+	return selectMembers(leases, m.gradualNames[service])
 }
 
 func (m *nameModel) listAliasLeaves() (leaves []trieLeaf) {
@@ -111,8 +121,8 @@ func (m *nameModel) listAliasLeaves() (leaves []trieLeaf) {
 		}
 	}
 	for alias, leases := range leasesByAlias {
-		members := selectMembers(leases)
-		leaves = append(leaves, listUnavailabilityLeaves(m.stateVersion, "@"+alias, leases)...)
+		members := selectMembers(leases, m.gradualNames["@"+alias])
+		leaves = append(leaves, listUnavailabilityLeaves(m.stateVersion, "@"+alias, leases, members)...)
 		for name, l := range members {
 			leaves = append(leaves, newSectionLeaf(sectionAlias, alias, name, l.address, l.holder.datacenter))
 			if m.stateVersion > 3 && len(members) > sampleSize {
@@ -123,34 +133,30 @@ func (m *nameModel) listAliasLeaves() (leaves []trieLeaf) {
 	return leaves
 }
 
-// listUnavailabilityLeaves returns one leaf if the leases of the service or alias name have endpoints, and no live one.
-func listUnavailabilityLeaves[Instance comparable](stateVersion uint64, name string, leases map[Instance]*lease) (leaves []trieLeaf) {
-	for _, l := range leases {
-		switch {
-		case stateVersion < 5 || l.address == "" || l.holder == nil:
-		case !l.isUnhealthy && !l.isDown():
-			return nil
-		case leaves == nil:
-			leaves = []trieLeaf{newSectionLeaf(sectionDetails, "", instanceName{name, ""}, "\x00\x00\x00\x00", "")}
+// listUnavailabilityLeaves returns one leaf if the leases of the service or alias name have endpoints and no members, or a marked member.
+func listUnavailabilityLeaves[Instance comparable](stateVersion uint64, name string, leases, members map[Instance]*lease) []trieLeaf {
+	for instance, l := range leases {
+		if stateVersion >= 5 && l.address != "" && l.holder != nil && (len(members) == 0 || members[instance] != nil && l.isDown()) {
+			return []trieLeaf{newSectionLeaf(sectionDetails, "", instanceName{name, ""}, "\x00\x00\x00\x00", "")}
 		}
 	}
-	return leaves
+	return nil
 }
 
-// selectMembers returns the members among the leases of one service or alias.
-func selectMembers[Instance comparable](leases map[Instance]*lease) map[Instance]*lease {
+// selectMembers returns the members among the leases of one service or alias. Gradual is its element of gradualNames, or nil.
+func selectMembers[Instance comparable](leases map[Instance]*lease, gradual *statusCounts) map[Instance]*lease {
 	up, down := map[Instance]*lease{}, map[Instance]*lease{}
 	for instance, l := range leases {
 		switch {
 		case l.address == "" || l.holder == nil || l.isUnhealthy:
-		case l.isDown():
-			down[instance] = l
-		default:
+		case !l.isDown():
 			up[instance] = l
+		case gradual == nil || l.keyOrder < gradual.keptEnd:
+			down[instance] = l
 		}
 	}
-	if len(up) == 0 {
-		return down
+	if len(up) == 0 || gradual != nil {
+		maps.Copy(up, down)
 	}
 	return up
 }
@@ -158,7 +164,7 @@ func selectMembers[Instance comparable](leases map[Instance]*lease) map[Instance
 func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 	members, ipv6Count := m.listMembers(service), 0
 	isLarge := m.stateVersion > 1 && len(members) > sampleSize
-	leaves = listUnavailabilityLeaves(m.stateVersion, service, m.leases[service])
+	leaves = listUnavailabilityLeaves(m.stateVersion, service, m.leases[service], members)
 	for instance, l := range m.leases[service] {
 		name := instanceName{service, instance}
 		for _, chunk := range l.listDetailChunks() {

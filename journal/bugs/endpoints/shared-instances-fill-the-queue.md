@@ -25,7 +25,7 @@ That fix left such a host able to use the budget of every batch. State version 5
 - A visit selects among all registrations of its instance, so a second one in the same batch changes nothing. It is now skipped, and the backlog of 600 processes with nine instances
   ends in 7 batches. At first only the turns within the host's 256 reads skipped, and that took 1,296.
 - That alone was not enough: one process with many endpoints can be adopted in every batch. So the turns of live incarnations are charged to the host's openings, one for each 64 of their cost.
-  The default rate then buys 6,400 a second, of about 90,000 that 17 batches have. A host that returns from a mark with 100,000 endpoints uses 4,700 of its burst of 6,000.
+  The default rate then buys 6,400 a second, of about 90,000 that 17 batches have. [A return from a mark is free](relays-return-exhausts-rate.md).
 
 The expected-failure test of this was wrong: it ran its batches with an empty list of requests, which executed none. So it would have passed after any fix.
 
