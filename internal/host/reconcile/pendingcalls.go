@@ -22,6 +22,8 @@ type pendingCall struct {
 	finalSize int64
 	// mayCommitLater says that the cause of its refusal may end before it expires. Another request must then supersede it.
 	mayCommitLater bool
+	// isSubmitted is set for a call of SubmitCall, whose receipt may be that of an entry which a later one has replaced.
+	isSubmitted bool
 }
 
 // getLastCall returns nil if rec has no pending call.
@@ -48,7 +50,11 @@ func (rec *record) overrideCalls() {
 
 // finishPendingCall takes the result that the program gets. It has no effect if a later change has overridden pending.
 func (r *Reconciler) finishPendingCall(rec *record, pending *pendingCall, receipt *schema.Receipt, err error) {
-	switch unknown, isUnknown := errors.AsType[*submit.OutcomeUnknownError](err); {
+	unknown, isUnknown := errors.AsType[*submit.OutcomeUnknownError](err)
+	if isUnknown {
+		r.noteUnknownCall(rec, pending, unknown.Request.Sequence)
+	}
+	switch {
 	case !slices.Contains(rec.calls, pending):
 	case receipt != nil:
 		r.adoptEffect(rec, pending)
@@ -132,8 +138,12 @@ func (r *Reconciler) resubmitCall(rec *record, pending *pendingCall, l *lane) {
 			return
 		}
 		finish(err, func() {
-			r.finishRequest(rec, pending.request, receipt)
-			r.adoptEffect(rec, pending)
+			if pending.isSubmitted {
+				r.awaitListing(pending, receipt.Index+1)
+			} else {
+				r.finishRequest(rec, pending.request, receipt)
+				r.adoptEffect(rec, pending)
+			}
 		})
 	})
 }
@@ -141,9 +151,12 @@ func (r *Reconciler) resubmitCall(rec *record, pending *pendingCall, l *lane) {
 // finalizeCall follows the rejection of pending, and requests a listing that shows whether it had committed before.
 func (r *Reconciler) finalizeCall(scope *sched.Scope, rec *record, pending *pendingCall, finish func(error, func())) {
 	r.Cluster.GetHead(scope, func(head *schema.Head, err error) {
-		finish(err, func() {
-			pending.finalSize = head.Size
-			r.requestListing(head.Size)
-		})
+		finish(err, func() { r.awaitListing(pending, head.Size) })
 	})
+}
+
+// awaitListing lets the state of a log with at least logSize entries decide the outcome of pending.
+func (r *Reconciler) awaitListing(pending *pendingCall, logSize int64) {
+	pending.finalSize = logSize
+	r.requestListing(logSize)
 }

@@ -112,6 +112,8 @@ type Reconciler struct {
 	records map[schema.InstanceName]*record
 	// recordCounts counts the records of each namespace.
 	recordCounts map[string]int
+	// nextUnknownSequence is above the sequence number of every call whose outcome the program has got as unknown.
+	nextUnknownSequence uint64
 	// isComplete says that an instance which is committed and not desired is no longer wanted.
 	isComplete       bool
 	skipsGracePeriod bool

@@ -49,6 +49,8 @@ type record struct {
 	calls []*pendingCall
 	// hasForwardedCall says that a call was refused with an unknown outcome. No request follows it before the next change.
 	hasForwardedCall bool
+	// minCallSequence is above the sequence number of each call with an unknown outcome that a later change has overridden.
+	minCallSequence uint64
 
 	// isUnhealthyRefused says that the host may no longer register the desired unhealthy endpoint, which is removed instead.
 	isUnhealthyRefused bool
@@ -166,6 +168,7 @@ func (rec *record) isKept() bool { return rec.owner != nil || rec.isKeptByCall }
 // declareIntent is setIntent for a change by the process, which overrides its earlier calls.
 func (r *Reconciler) declareIntent(rec *record, intent intent, desired *Endpoint) {
 	rec.overrideCalls()
+	rec.minCallSequence = r.nextUnknownSequence
 	rec.isManaged, rec.isKeptByCall = intent == intentPublish, false
 	r.setIntent(rec, intent, desired)
 }
