@@ -8,7 +8,6 @@ package keystore
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -257,28 +256,3 @@ func (s *Store) save(keys Keys) error {
 
 // encodeFile uses a buffer that need not grow, so that clearing the result leaves no copy.
 func (k *Keys) encodeFile() []byte { return appendChecksum(wire.Append(make([]byte, 0, 16<<10), k)) }
-
-func appendChecksum(encoded []byte) []byte {
-	checksum := sha256.Sum256(encoded)
-	return append(encoded, checksum[:]...)
-}
-
-// splitChecksum is the inverse of appendChecksum. No peer has a copy of these files, so it corrects
-// one flipped bit in data, by a search that is quadratic in a length of about 1 KiB.
-func splitChecksum(data []byte) (encoded []byte, isIntact bool) {
-	const maxSearchLength = 16 << 10
-	encoded = data[:max(0, len(data)-sha256.Size)]
-	hasValidChecksum := func() bool {
-		checksum := sha256.Sum256(encoded)
-		return bytes.Equal(checksum[:], data[len(encoded):])
-	}
-	isIntact = hasValidChecksum()
-	for bit := 0; !isIntact && len(data) <= maxSearchLength && bit < 8*len(data); bit++ {
-		data[bit/8] ^= 1 << (bit % 8)
-		isIntact = hasValidChecksum()
-		if !isIntact {
-			data[bit/8] ^= 1 << (bit % 8)
-		}
-	}
-	return encoded, isIntact
-}
