@@ -85,4 +85,3 @@ pause of 13 s a mark. It now stays with the replica that delivers, for ten minut
 ## Limits
 
 - A recovery undoes a `Deregister` or `Release` of an endpoint that the process did not hold, as it does a command's. The redo log repeated those.
-- Under state version 3 there is no listing, so a withdrawal that is pending when the agent stops is lost until the version is raised.

@@ -38,4 +38,4 @@ The old recovery ended with a key rotation, which made every connection fetch th
 
 ## Limit
 
-A recovery from before state version 4 left no link. A host that missed one, and holds a link that it dropped, needs its state directory deleted. Heads from within an ended epoch are still refused where a replay matters.
+A recovery from before state version 4 left no link. Only a host of 846c52b0 can have missed one, and [those are no longer served](removing-state-version-3.md): its upgrade deletes its state directory if it cannot connect. Heads from within an ended epoch are still refused where a replay matters.

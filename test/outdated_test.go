@@ -41,13 +41,13 @@ func TestProgramsOfStateVersion3AreRefused(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{StateVersion: 3})
 	harness.StartProcess(t, filepath.Join(t.TempDir(), "relay.log"), cluster.Executable, "relay", "--config", cluster.HostConfigPath(),
 		"--listen", cluster.Address(relayPortOffset), "--status-listen", cluster.Address(relayStatusPortOffset))
-	waitForRefusals := func(expectedReason string) {
+	waitForRefusals := func(reason string) {
 		for _, address := range []string{cluster.ReplicaAddress(1), cluster.Address(relayPortOffset)} {
 			const callIDAndTagLength = 9 // A call of an earlier release may lack fields.
 			call := encodeCall(&protocol.GetChain{})
-			for _, encoded := range [][]byte{call, call[:callIDAndTagLength]} {
+			for encoded, expectedReason := range map[string]string{string(call): reason, string(call[:callIDAndTagLength]): "upgrade"} {
 				harness.WaitUntil(t, address+" refuses the call", func() error {
-					reply, err := callWithoutVersion(t, address, encoded)
+					reply, err := callWithoutVersion(t, address, []byte(encoded))
 					refused, isRefused := reply.(*protocol.Refused)
 					if err == nil && (!isRefused || !strings.Contains(refused.Reason, expectedReason) || !strings.Contains(refused.Reason, "docs/upgrade.md")) {
 						err = fmt.Errorf("its reply is %+v, expected a refusal with %q", reply, expectedReason)

@@ -11,11 +11,11 @@ simulator's 100 removed tests, and each replacement exists. The other is the clo
 
 | What | Missing check | Remedy |
 |---|---|---|
-| Tests on `mockcluster` | Its seals have state version 1 unless a test sets 2 or 3, and it has no incarnations. The agent's endpoint repair, conflict report and `UnhealthyInstanceYieldsToItsClone` therefore run only on the path for earlier versions. Version 4 has the reconciler's model, the simulator and `test/workloads`, which are other tests. | Give the mock incarnations, and run these under both versions. |
 | The history's `verifyRoot` | [Fixed](name-roots-after-a-backlog.md) for queued updates. After more than 2,048 lapses at once, later name roots are still not compared, and no longer count as checked. | Give lapses a budget of their own. |
 
 ## Weaker, and since restored
 
+- `mockcluster` had no incarnations, so the tests of the agent and the client ran at state versions 1 to 3. They [now run at the latest](../../removing-state-version-3.md).
 - The history's `checkLostSerials` was off in a run that replaces the root. It exempts only the serial numbers before that recovery.
 - No test gave `recover --receipt` a pipe. One in `test/audit/loss_test.go` does.
 - Three tests of aliases and sections had lost the host marks of version 3, and `ClientsResumeAfterARestoreFromALaggingMirror` its cases of version 2.
