@@ -121,7 +121,6 @@ func TestOutageMarksNoHostDown(t *testing.T) {
 }
 
 func TestHeartbeatsFollowTheRotationOfEverySigningKey(t *testing.T) {
-	t.Parallel()
 	cluster, agents := bootAgents(t, 2)
 	for _, replica := range cluster.Replicas {
 		require(t, agents[0].Administer(&schema.RequireRotation{Member: replica.Name}))
@@ -133,7 +132,6 @@ func TestHeartbeatsFollowTheRotationOfEverySigningKey(t *testing.T) {
 }
 
 func TestBriefLossOfTheQuorumDelaysNoWithdrawal(t *testing.T) {
-	t.Parallel()
 	cluster, agents := bootAgents(t, 2)
 	crashAll(cluster.Replicas[:2]...)
 	require(t, cluster.RunFor(5*time.Second))
@@ -177,7 +175,6 @@ func TestMaintenanceOfEveryMemberDelaysNoWithdrawal(t *testing.T) {
 }
 
 func TestReplacementOfTwoMembersDelaysNoWithdrawal(t *testing.T) {
-	t.Parallel()
 	cluster, agents := bootAgents(t, 3)
 	require(t, cluster.RunFor(5*time.Second))
 	agents[0].IsCutOff = true
@@ -189,7 +186,6 @@ func TestReplacementOfTwoMembersDelaysNoWithdrawal(t *testing.T) {
 }
 
 func TestLiarsRemoveNoLiveHostDuringARollingRestart(t *testing.T) {
-	t.Parallel()
 	cluster, agents := bootAgents(t, 2)
 	cluster.Lie(cluster.Replicas[:2], "withhold-heartbeats", "accuse-hosts")
 	for _, replica := range cluster.Replicas[2:] {
@@ -202,7 +198,6 @@ func TestLiarsRemoveNoLiveHostDuringARollingRestart(t *testing.T) {
 }
 
 func TestRollingRestartWithoutPausesDelaysNoWithdrawal(t *testing.T) {
-	t.Parallel()
 	cluster, agents := bootAgents(t, 3)
 	require(t, cluster.RunFor(5*time.Second))
 	agents[0].IsCutOff = true
@@ -250,7 +245,6 @@ func TestDeadHostIsWithdrawnInTimeAfterAChangeFromNineMembersToSeven(t *testing.
 }
 
 func TestProcessesWithOneHostKeyLeaveTheirServiceSeparately(t *testing.T) {
-	t.Parallel()
 	cluster, agents := bootAgents(t, 1)
 	startProgram := func(instance, address string) *Agent {
 		program := agents[0].StartProcess("", map[string]string{instance: address})
