@@ -91,6 +91,10 @@ type Monitor struct {
 	isTimedFromEntry bool
 	lastDecisionAt   time.Duration
 	uncommitted      []decision
+	// headAwaitedSince is when a head last committed, or no decided slot awaited one.
+	headAwaitedSince time.Duration
+	// excusedUntil is like restartedAt, and advances only while IsCommitStalled.
+	excusedUntil time.Duration
 	// slowestStep is the decaying maximum of measureStep.
 	slowestStep time.Duration
 	// queueLength is the result of measureQueue, and unproposedSince the arrival of the oldest own request without a proposal.
@@ -104,6 +108,8 @@ type Monitor struct {
 
 	viewChangeCount int
 	backoffDecayAt  time.Duration
+	// decidedViewChangeCount is viewChangeCount at the last decision.
+	decidedViewChangeCount int
 
 	// conditions is the argument of the last Tick, and lateSince the start of the current period of lateness.
 	conditions Conditions
@@ -116,13 +122,13 @@ type Monitor struct {
 type decision struct {
 	slot uint64
 	time time.Duration
-	// priorStep is slowestStep at time.
-	priorStep time.Duration
+	// priorStep and priorExcusedUntil are slowestStep and excusedUntil at time.
+	priorStep, priorExcusedUntil time.Duration
 }
 
 // Tick updates the deadline and the lateness. Call it every TickInterval, also during a view change.
 func (m *Monitor) Tick(c Conditions) {
-	elapsed := c.Now - m.now
+	elapsed, hasCommitted := c.Now-m.now, c.CommittedSlot != m.conditions.CommittedSlot
 	m.now, m.conditions = c.Now, c
 	if elapsed > maxStepDuration {
 		m.RestartTimers(c.Now)
@@ -133,6 +139,13 @@ func (m *Monitor) Tick(c Conditions) {
 	}
 	m.viewChangeCount = min(m.viewChangeCount, c.MaxFaulty+maxDoublings)
 	m.updateDeadline(c, elapsed)
+	if hasCommitted || len(m.uncommitted) == 0 {
+		m.headAwaitedSince = c.Now
+	}
+	// The deadline covers such a stall only while it lasts, and the requests that it has delayed are decided after that.
+	if m.IsCommitStalled() {
+		m.excusedUntil = min(max(m.excusedUntil, c.WaitingSince)+elapsed, c.Now)
+	}
 	// By now the requests of the predecessor's stall are decided, so a budget of its own lets the successor add nothing to them.
 	if m.inheritsBudget && c.Now > m.enteredAt+2*m.deadline && c.Now >= m.complaintEnd {
 		m.inheritsBudget, m.lateness = false, 0
@@ -154,6 +167,14 @@ func (m *Monitor) Tick(c Conditions) {
 	}
 }
 
+// IsCommitStalled reports whether decided slots wait, and no head has committed for longer than any remembered step.
+func (m *Monitor) IsCommitStalled() bool {
+	return m.now-m.headAwaitedSince > m.conditions.RoundTrip+maxStepDuration
+}
+
+// getTimedDuration returns the most that any request counts as having waited.
+func (m *Monitor) getTimedDuration() time.Duration { return m.now - max(m.restartedAt, m.excusedUntil) }
+
 func (m *Monitor) computeBudget(proposalDeadline time.Duration) time.Duration {
 	return max(proposalDeadline, budgetStepCount*m.slowestStep)
 }
@@ -168,7 +189,7 @@ func (m *Monitor) hasStoppedProposing(c Conditions) bool {
 	case m.inheritsBudget && c.Now-c.OwnUnproposedDuration < m.enteredAt:
 		budget = time.Duration((1 - m.lateness) * float64(budget))
 	}
-	return min(c.OwnUnproposedDuration, c.Now-m.restartedAt) > m.ownProposalDeadline+budget
+	return min(c.OwnUnproposedDuration, m.getTimedDuration()) > m.ownProposalDeadline+budget
 }
 
 // updateDeadline allows for the four message delays and three writes from forwarding to decision.
@@ -221,13 +242,14 @@ func (m *Monitor) GetProposalDeadline() time.Duration { return m.proposalDeadlin
 
 func (m *Monitor) isLeaderLate(c Conditions) bool {
 	heartbeatDueAt := max(m.lastDecisionAt, m.restartedAt) + c.MaxIdleDuration
-	undecidedDuration, timedDuration := c.Now-min(c.WaitingSince, heartbeatDueAt), c.Now-m.restartedAt
+	undecidedDuration, timedDuration := c.Now-min(c.WaitingSince, heartbeatDueAt), m.getTimedDuration()
 	return min(c.UnproposedDuration, timedDuration) > m.proposalDeadline || min(undecidedDuration, timedDuration) > m.deadline
 }
 
 // ObserveDecision notes that slot was decided at now.
 func (m *Monitor) ObserveDecision(now time.Duration, slot uint64) {
-	m.lastDecisionAt, m.uncommitted = now, append(m.uncommitted, decision{slot, now, m.slowestStep})
+	m.lastDecisionAt, m.uncommitted = now, append(m.uncommitted, decision{slot, now, m.slowestStep, m.excusedUntil})
+	m.decidedViewChangeCount = m.viewChangeCount
 }
 
 // DiscountExecution takes the time since the decision of slot, which has just been executed, out of the deadline.
@@ -238,8 +260,10 @@ func (m *Monitor) DiscountExecution(now time.Duration, slot uint64) {
 		return
 	}
 	m.slowestStep = min(m.slowestStep, m.uncommitted[index].priorStep)
+	m.excusedUntil, m.headAwaitedSince = m.uncommitted[index].priorExcusedUntil, now
 	for i := range m.uncommitted {
-		m.uncommitted[i].time, m.uncommitted[i].priorStep = now, min(m.uncommitted[i].priorStep, m.slowestStep)
+		d := &m.uncommitted[i]
+		d.time, d.priorStep, d.priorExcusedUntil = now, min(d.priorStep, m.slowestStep), min(d.priorExcusedUntil, m.excusedUntil)
 	}
 }
 
@@ -263,6 +287,12 @@ func (m *Monitor) EnterView(now time.Duration, view uint64) {
 	if !m.inheritsBudget {
 		m.lateness = 0
 	}
+}
+
+// UndoBackoff forgets the view changes since the last decision, which the absence of a member explains.
+func (m *Monitor) UndoBackoff(now time.Duration) {
+	m.viewChangeCount = min(m.viewChangeCount, m.decidedViewChangeCount)
+	m.RestartTimers(now)
 }
 
 // ObserveEntryDelay replaces the half round trip that EnterView allows for the other members to enter the view.

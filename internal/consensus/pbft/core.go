@@ -47,6 +47,8 @@ type peer struct {
 	isConnected    bool
 	isReportedDown bool
 	heardAt        time.Duration
+	// hasUndoneBackoff is set by undoBackoff, until the next decision.
+	hasUndoneBackoff bool
 	// mutedUntil bounds the work that a peer can cause with invalid messages.
 	mutedUntil     time.Duration
 	hasEquivocated bool
@@ -85,7 +87,7 @@ func New(config Config, records [][]byte) (*Core, error) {
 		view:       viewState{isActive: true},
 		checkpoint: Checkpoint{Slot: config.StartSlot},
 		delivered:  config.StartSlot,
-		monitor:    monitor{timeout: config.Timeout},
+		monitor:    newMonitor(config.Timeout),
 	}
 	for index, member := range config.Members {
 		c.peers = append(c.peers, &peer{Member: member, index: index})

@@ -15,6 +15,9 @@ type monitor struct {
 	timeout time.Duration
 	// viewChangeCount counts the view changes since a leader last performed well.
 	viewChangeCount int
+	// decidedTimeout and decidedViewChangeCount are those two at the last decision.
+	decidedTimeout         time.Duration
+	decidedViewChangeCount int
 	// isSuspected holds the replica's complaint.
 	isSuspected bool
 
@@ -28,6 +31,10 @@ type monitor struct {
 	// longestSilence is the decaying maximum of the time between two messages of any peer. It shows how long the
 	// machines and links of this cluster pause. A faulty member can raise it, which only disables two shortcuts.
 	longestSilence time.Duration
+}
+
+func newMonitor(timeout time.Duration) monitor {
+	return monitor{timeout: timeout, decidedTimeout: timeout}
 }
 
 // Complain makes this member complain about the leader from the next Tick on, until
@@ -66,8 +73,29 @@ func (c *Core) EstimateEntryDelay() (delay time.Duration) {
 func (c *Core) observeMessage(sender *peer) {
 	if silence := c.clock - sender.heardAt; sender.isConnected && silence < c.config.Timeout {
 		c.monitor.longestSilence = max(c.monitor.longestSilence, silence)
+	} else {
+		c.undoBackoff(sender)
 	}
 	sender.isConnected, sender.isReportedDown, sender.heardAt = true, false, c.clock
+}
+
+// undoBackoff runs when an absent member returns. The views since the last decision may have failed for lack of its vote, and
+// faulty leaders must not keep the timeout that those have doubled. A faulty member can repeat this only after a decision.
+func (c *Core) undoBackoff(returned *peer) {
+	m := &c.monitor
+	if m.timeout <= m.decidedTimeout || returned.hasUndoneBackoff {
+		return
+	}
+	m.timeout, m.viewChangeCount, m.progressAt = m.decidedTimeout, m.decidedViewChangeCount, c.clock
+	returned.hasUndoneBackoff, c.ready.HasUndoneBackoff = true, true
+}
+
+func (c *Core) observeDecision() {
+	m := &c.monitor
+	m.progressAt, m.decidedTimeout, m.decidedViewChangeCount = c.clock, m.timeout, m.viewChangeCount
+	for _, p := range c.peers {
+		p.hasUndoneBackoff = false
+	}
 }
 
 // getUsualSilence returns the longest time for which a running peer has recently been silent, or would be when idle.

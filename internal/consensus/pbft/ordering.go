@@ -264,7 +264,7 @@ func (c *Core) deliverDecisions() {
 		}
 		c.ready.Decisions = append(c.ready.Decisions, Batch{s.decision.View, s.number, s.decision.Digest, payload})
 		c.delivered = s.number
-		c.monitor.progressAt = c.clock
+		c.observeDecision()
 	}
 }
 

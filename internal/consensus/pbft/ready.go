@@ -25,6 +25,8 @@ type Ready struct {
 	Checkpoint *Checkpoint
 	// Equivocations holds at most one entry per member over the life of the Core.
 	Equivocations []Equivocation
+	// HasUndoneBackoff says that the view changes since the last decision no longer count, since an absent member has returned.
+	HasUndoneBackoff bool
 	// Complaints lists the complaints that the Core has started without a call of Complain. It is only for the log.
 	Complaints []Complaint
 }

@@ -140,7 +140,7 @@ func (c *Core) restoreRecords(encoded [][]byte) error {
 		}
 	}
 	c.wal.durableSerial, c.wal.checkpointSlot = c.wal.serial, c.checkpoint.Slot
-	c.monitor = monitor{timeout: c.config.Timeout}
+	c.monitor = newMonitor(c.config.Timeout)
 	if c.checkpoint.Slot > c.config.StartSlot {
 		checkpoint := c.checkpoint
 		c.ready.Checkpoint = &checkpoint

@@ -93,8 +93,8 @@ func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Ba
 	return batch
 }
 
-// isNearLog reports whether batch may execute without catch-up. A replica that is further behind cannot cosign, so its vote commits
-// nothing, and its processor time goes to the replay. See journal/catch-up-in-a-storm.md.
+// isNearLog reports whether batch may execute without catch-up. A replica that is further behind verifies no
+// request, so that its processor time goes to the replay. See journal/catch-up-in-a-storm.md.
 func (e *Executor) isNearLog(batch *Batch) bool { return batch.Slot <= e.GetSlot()+pbft.SlotCapacity }
 
 // verifyDeferred starts to verify the batches that the log has approached.
@@ -109,7 +109,7 @@ func (e *Executor) verifyDeferred() {
 func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
 	unverified := slices.DeleteFunc(slices.Clone(batch.requests), func(r *Request) bool { return r.Verified.Request != nil })
 	if len(unverified) == 0 {
-		batch.err = nil
+		batch.err, batch.isDeferred = nil, false
 		return
 	}
 	batch.err, batch.isDeferred, batch.sender = errVerifying, !e.isNearLog(batch), sender

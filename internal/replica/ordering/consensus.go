@@ -41,6 +41,7 @@ type ConsensusConfig struct {
 	Proposer interface {
 		GetDeadline() time.Duration
 		ObserveView()
+		UndoBackoff()
 		ReportLeaderFault(member schema.MemberID, reason string)
 		RequestProposal()
 	}
@@ -72,6 +73,8 @@ type Consensus struct {
 	leaderOrder []pbft.Member
 	// boundaryTerm is the term that decided the last boundary which this process executed.
 	boundaryTerm term
+	// Until staleUntil, proposals may have waited in a connection while this member was paused or isolated.
+	staleUntil time.Duration
 	// hasRefusedTime is set if the time of a proposal has been refused since the last retry.
 	hasRefusedTime bool
 
@@ -176,9 +179,12 @@ func findEpochStart(chain *verify.Chain) (slot uint64, members []schema.Member) 
 
 // validateProposal checks all that a backup checks before it votes. It refuses a proposal while its
 // requests are being verified. What depends on the state is checked at execution.
+//
+// A member that is far behind leaves the requests to the signers of its checkpoint, of which every quorum has a correct one.
+// It so keeps its processor time for the catch-up, and the wait for that is not blamed on leaders. See journal/catch-up-in-a-storm.md.
 func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch) error {
 	batch := c.Executor.prepareBatch(proposal, leader)
-	if batch.err != nil {
+	if batch.err != nil && !batch.isDeferred {
 		return batch.err
 	}
 	if batch.proposer != leader {
@@ -252,6 +258,9 @@ func (c *Consensus) Receive(from schema.MemberID, payload []byte) error {
 		}
 		c.requestDrain()
 		c.core.Tick(c.Scheduler.Now()) // round trips are measured on this clock
+		if c.core.IsIsolated() {
+			c.staleUntil = c.Scheduler.Now() + maxDateLag
+		}
 		err := c.core.Step(from, payload)
 		if err != nil {
 			// The core ignores the sender for a while, which delays its proposals.
@@ -309,6 +318,9 @@ func (c *Consensus) handleReady() {
 		}
 	}
 	c.Proposer.ObserveView()
+	if ready.HasUndoneBackoff {
+		c.Proposer.UndoBackoff()
+	}
 	for _, proposal := range ready.Accepted {
 		c.OnAccepted(c.Executor.prepareBatch(proposal, decidedSender))
 	}

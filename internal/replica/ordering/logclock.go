@@ -94,15 +94,17 @@ func (e *Executor) continuesLogTime(batch *Batch) bool {
 }
 
 // checkDateLag complains about a leader whose proposal would slow the log's time. Such a proposal may only have been
-// delayed, so it is refused only if it holds a step of a key ceremony, whose safety depends on the log's time.
+// delayed, so it is refused only if it may hold a step of a key ceremony, whose safety depends on the log's time.
 func (c *Consensus) checkDateLag(leader schema.MemberID, batch *Batch, minimum time.Time) error {
 	lag := minimum.Sub(batch.time.Time())
 	if lag <= maxDateLag+c.Proposer.GetDeadline() {
 		return nil
 	}
-	c.Proposer.ReportLeaderFault(leader, "it dates its batches behind the log's time")
-	if slices.ContainsFunc(batch.requests, isCeremonyStep) {
-		return fmt.Errorf("batch holds a step of a key ceremony, and is dated %v behind the log's time", lag)
+	if c.Scheduler.Now() >= c.staleUntil {
+		c.Proposer.ReportLeaderFault(leader, "it dates its batches behind the log's time")
+	}
+	if batch.isDeferred || slices.ContainsFunc(batch.requests, isCeremonyStep) {
+		return fmt.Errorf("batch may hold a step of a key ceremony, and is dated %v behind the log's time", lag)
 	}
 	return nil
 }
