@@ -93,7 +93,7 @@ type Monitor struct {
 	uncommitted      []decision
 	// headAwaitedSince is when a head last committed, or no decided slot awaited one.
 	headAwaitedSince time.Duration
-	// excusedUntil is like restartedAt, and advances only while IsCommitStalled.
+	// excusedUntil is like restartedAt, and advances only while isCommitStalled.
 	excusedUntil time.Duration
 	// slowestStep is the decaying maximum of measureStep.
 	slowestStep time.Duration
@@ -143,7 +143,7 @@ func (m *Monitor) Tick(c Conditions) {
 		m.headAwaitedSince = c.Now
 	}
 	// The deadline covers such a stall only while it lasts, and the requests that it has delayed are decided after that.
-	if m.IsCommitStalled() {
+	if m.isCommitStalled() {
 		m.excusedUntil = min(max(m.excusedUntil, c.WaitingSince)+elapsed, c.Now)
 	}
 	// By now the requests of the predecessor's stall are decided, so a budget of its own lets the successor add nothing to them.
@@ -167,8 +167,8 @@ func (m *Monitor) Tick(c Conditions) {
 	}
 }
 
-// IsCommitStalled reports whether decided slots wait, and no head has committed for longer than any remembered step.
-func (m *Monitor) IsCommitStalled() bool {
+// isCommitStalled reports whether decided slots wait, and no head has committed for longer than any remembered step.
+func (m *Monitor) isCommitStalled() bool {
 	return m.now-m.headAwaitedSince > m.conditions.RoundTrip+maxStepDuration
 }
 

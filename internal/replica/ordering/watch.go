@@ -260,9 +260,6 @@ func (p *Proposer) updateComplaint() {
 // UndoBackoff follows pbft.Ready.HasUndoneBackoff.
 func (p *Proposer) UndoBackoff() { p.monitor.UndoBackoff(p.Scheduler.Now()) }
 
-// IsCommitStalled reports whether decided slots wait for a quorum of cosignatures, and no head has committed for long.
-func (p *Proposer) IsCommitStalled() bool { return p.monitor.IsCommitStalled() }
-
 // ReportLeaderFault complains about member if it leads. Reason is something that no correct member does.
 func (p *Proposer) ReportLeaderFault(member schema.MemberID, reason string) {
 	if member != 0 && member == p.term.leader {

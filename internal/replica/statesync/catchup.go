@@ -138,7 +138,7 @@ func (c *catchUp) receiveEntries(from schema.MemberID, reply *peermsg.Entries) {
 		return // the next poll tries another source
 	}
 	if c.goal != nil {
-		c.fetchLaterEntries(reply)
+		c.fetchLaterEntries(from, reply)
 		c.replayEntries(from, reply, c.goal.Tree)
 	}
 }
@@ -162,7 +162,7 @@ func (c *catchUp) replayEntries(from schema.MemberID, reply *peermsg.Entries, go
 		return batches, err
 	}, func(bool) {
 		if c.Peers.ReportFault(from, proofErr); proofErr != nil {
-			c.lookahead.excludeSource(from)
+			c.excludeSource(from)
 		}
 	})
 }

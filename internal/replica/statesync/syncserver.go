@@ -17,6 +17,8 @@ const (
 	// fill a link of 1 Gbit/s. Bytes have no burst, or two peers could fill the source's link.
 	servingRate     = 32 << 20 // bytes per second
 	busyServingRate = 8 << 20
+	// After commitTimeout without a new head, the clients probably wait for a member that catches up. The peers then share servingRate.
+	commitTimeout = 500 * time.Millisecond
 	// servingTimeFactor limits the work for one peer to a quarter of a core after servingBurst, however short the replies.
 	servingTimeFactor = 4
 	servingBurst      = 4 * time.Second
@@ -37,6 +39,8 @@ type syncServer struct {
 	*Config
 	clients map[schema.MemberID]*syncClient
 	offers  map[schema.MemberID]*offer
+	// committedAt is when a head last committed here.
+	committedAt time.Duration
 }
 
 type syncClient struct {
@@ -55,7 +59,7 @@ type offer struct {
 }
 
 func newSyncServer(config *Config) *syncServer {
-	return &syncServer{config, map[schema.MemberID]*syncClient{}, map[schema.MemberID]*offer{}}
+	return &syncServer{Config: config, clients: map[schema.MemberID]*syncClient{}, offers: map[schema.MemberID]*offer{}}
 }
 
 func (s *syncServer) getClient(id schema.MemberID) *syncClient {
@@ -88,7 +92,7 @@ func (s *syncServer) sendNextReply(to schema.MemberID, client *syncClient) {
 	}, func() {
 		client.servedUntil = max(client.servedUntil, s.Scheduler.Now()) + min(servingTimeFactor*workTime, servingBurst)
 		client.sentUntil = max(client.sentUntil, client.servedUntil-servingBurst, s.Scheduler.Now())
-		s.sendPayloads(to, client, peermsg.SplitReply(reply, s.getRate() == busyServingRate))
+		s.sendPayloads(to, client, peermsg.SplitReply(reply, s.isBusy()))
 	})
 }
 
@@ -108,11 +112,24 @@ func (s *syncServer) sendPayloads(to schema.MemberID, client *syncClient, payloa
 	})
 }
 
+func (s *syncServer) isBusy() bool { return s.IsBusy() || s.HasWaitingClients() }
+
+// getRate returns the bytes per second for a peer whose reply is being sent.
 func (s *syncServer) getRate() int64 {
-	if s.IsBusy() || s.HasWaitingClients() {
+	now := s.Scheduler.Now()
+	if !s.isBusy() {
+		return servingRate
+	}
+	if now-s.committedAt < commitTimeout {
 		return busyServingRate
 	}
-	return servingRate
+	var activeCount int64
+	for _, client := range s.clients {
+		if len(client.queue) > 0 || client.sentUntil > now {
+			activeCount++
+		}
+	}
+	return max(servingRate/activeCount, busyServingRate)
 }
 
 func (s *syncServer) serveEntries(to schema.MemberID, request *peermsg.FetchEntries) {
@@ -195,6 +212,7 @@ func (s *syncServer) offerCurrentState(to schema.MemberID) {
 
 // observeCommit takes the state of each batch that becomes committed, in order.
 func (s *syncServer) observeCommit(view *state.View) {
+	s.committedAt = s.Scheduler.Now()
 	for _, offered := range s.offers {
 		if !offered.isChosen && len(offered.views) < ledger.MaxRecentBatches {
 			offered.views = append(offered.views, view)

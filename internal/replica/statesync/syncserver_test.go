@@ -40,6 +40,40 @@ func TestShortRepliesTakeAQuarterOfACore(t *testing.T) {
 	}
 }
 
+// A byteCounter adds up what is sent.
+type byteCounter struct {
+	*envtest.Peers
+	byteCount int
+}
+
+func (c *byteCounter) SendEncoded(_ schema.MemberID, payload []byte) { c.byteCount += len(payload) }
+
+func TestBusySourceServesFasterWhileNoHeadCommits(t *testing.T) {
+	for _, test := range []struct {
+		isCommitting      bool
+		peerCount         int
+		expectedMegabytes float64
+	}{{true, 1, 8}, {true, 2, 16}, {false, 1, 32}, {false, 2, 32}, {false, 6, 48}} {
+		r := envtest.NewReplica(t)
+		var syncer statesync.Syncer
+		network, reply := &byteCounter{Peers: &r.Peers}, &peermsg.SnapshotPart{Data: make([]byte, 1<<20)}
+		syncer.Init(statesync.Config{Env: r.Env, Peers: network, IsBusy: func() bool { return true }}, r.Stored)
+		r.Clock.RunFor(time.Second)
+		for range 50 {
+			if test.isCommitting {
+				syncer.ObserveCommit([]*state.View{r.GetView()})
+			}
+			for id := range test.peerCount {
+				syncer.EnqueueReply(schema.MemberID(2+id), func() peermsg.Message { return reply })
+			}
+			r.Clock.RunFor(20 * time.Millisecond)
+		}
+		if share := float64(network.byteCount) / (1 << 20) / test.expectedMegabytes; share < 0.9 || share > 1.1 {
+			t.Errorf("%+v: %d bytes were sent in a second", test, network.byteCount)
+		}
+	}
+}
+
 // A faulty leader can fill a batch with short requests whose entries have long terms.
 func TestFetchReturnsTheLongestBatch(t *testing.T) {
 	r := envtest.NewReplica(t)
