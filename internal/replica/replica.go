@@ -48,6 +48,9 @@ type process struct {
 	loop   *sched.Loop
 	node   *node.Node
 	inbox  Inbox
+	// isNodeStarted belongs to the loop.
+	isNodeStarted bool
+	fullDisk      fullDisk
 
 	network *network
 	// readerGate admits the HTTP listeners' callbacks one at a time.
@@ -85,10 +88,15 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 		return err
 	}
 	defer data.close()
+	var full fullDisk
 	for {
-		err := runProcess(ctx, settings, genesis, logger, options, data)
-		if err != nil && !errors.Is(err, errSpaceFreed) && !errors.Is(err, errVolumeMounted) && !errors.Is(err, node.ErrReopenDue) {
+		err := runProcess(ctx, settings, genesis, logger, options, data, full)
+		isForSpace := full.observeStop(err)
+		if err != nil && !isForSpace && !errors.Is(err, errVolumeMounted) && !errors.Is(err, node.ErrReopenDue) {
 			return err
+		}
+		if err := full.pruneIfDue(data.pinned, logger); err != nil {
+			return fmt.Errorf("prune the data directory: %w", err)
 		}
 		// A clean stop switches too, since the next process cannot reach a directory that a mount hides.
 		if switchErr := data.switchToVolume(); switchErr != nil || err == nil {
@@ -99,7 +107,7 @@ func RunWith(ctx context.Context, settings *config.Replica, genesis *schema.Sign
 }
 
 func runProcess(
-	ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, options Options, directory *dataDirectory,
+	ctx context.Context, settings *config.Replica, genesis *schema.SignedGenesis, logger *slog.Logger, options Options, directory *dataDirectory, full fullDisk,
 ) (err error) {
 	keys, data := directory.keys, directory.pinned
 	var listeners [3]net.Listener
@@ -111,7 +119,7 @@ func runProcess(
 		defer listeners[i].Close()
 	}
 
-	p := &process{logger: logger, loop: sched.NewLoop(), readerGate: make(gate, 1)}
+	p := &process{logger: logger, loop: sched.NewLoop(), readerGate: make(gate, 1), fullDisk: full}
 	p.ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
 	datagrams := p.serveDatagrams(listeners[0].Addr())
@@ -120,11 +128,14 @@ func runProcess(
 	go tuneCollector(p.ctx, isStormPossible.Load)
 	p.network = newNetwork(p, listeners[0], genesis.Genesis.Hash(), options.Dialer)
 	p.node, p.inbox, err = options.Open(node.Config{
-
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },
 		CoreCount: runtime.GOMAXPROCS(0), CountRecoveryConnections: p.network.countRecoveryConnections, GetDataDirectoryFault: directory.getFault,
+		ReadOnlyCause: full.startErr,
 	})
+	if disk.IsFull(err) && full.startErr == nil {
+		return fullStartError{err}
+	}
 	if disk.IsFull(err) {
 		for _, listener := range listeners {
 			_ = listener.Close() // so that dialers are refused at once
@@ -137,7 +148,10 @@ func runProcess(
 		return err
 	}
 	p.network.computeReadDelay = p.node.ComputeReadDelay
-	p.loop.Post(p.node.Start)
+	p.loop.Post(func() {
+		p.node.Start()
+		p.isNodeStarted = true
+	})
 	p.background.Go(func() { p.watchForVolume(directory) })
 	sched.Every(p.loop, tuningInterval, func() { isStormPossible.Store(signing.PredictStormSize(p.node.CommittedView()) > 0) })
 	datagrams.isNodeOpen.Store(true)

@@ -4,13 +4,10 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lomafreight/septet/client"
-	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/test/harness"
 	"github.com/lomafreight/septet/test/scenario"
@@ -51,21 +48,16 @@ func TestFullDiskLeavesReadsAndFailedSyncStopsTheReplica(t *testing.T) {
 
 func checkFullDisk(t *testing.T, cluster *scenario.Cluster, runbook *scenario.Runbook) {
 	leader := cluster.GetLeader()
-	limitFileSize := func(limit uint64) {
-		harness.Check(t, unix.Prlimit(cluster.Replica(leader).PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: unix.RLIM_INFINITY}, nil))
-	}
 	// The limit cuts a write short, as a full disk does. It leaves room for the replica's last lines.
 	output, err := os.Stat(cluster.Replica(leader).LogPath)
 	harness.Check(t, err)
-	limitFileSize(uint64(output.Size()) + 64<<10)
-	cluster.WaitForReplica(leader, "is read-only and names the cause", func(status *client.Status) bool {
-		return status.Phase == protocol.PhaseReadOnly && strings.Contains(status.WaitingFor, unix.EFBIG.Error())
-	})
+	setFileSizeLimit(t, cluster, leader, uint64(output.Size())+64<<10)
+	waitUntilReadOnly(cluster, leader)
 	cluster.WaitForProgress(10)
 	runbook.WaitForOutput("full")
 	cluster.CheckReceipts(leader, nil)
 
-	limitFileSize(unix.RLIM_INFINITY)
+	setFileSizeLimit(t, cluster, leader, unix.RLIM_INFINITY)
 	requireNoLoss(t, cluster, leader)
 }
 

@@ -59,7 +59,7 @@ func WriteFile(directory FS, name string, data []byte, mode fs.FileMode) error {
 
 // WriteStream is WriteFile for content that write produces in parts.
 func WriteStream(directory FS, name string, mode fs.FileMode, write func(io.Writer) error) error {
-	temporaryName := "." + name + ".tmp"
+	temporaryName := formatTemporaryName(name)
 	if err := RemoveIfExists(directory, temporaryName); err != nil {
 		return err
 	}
@@ -81,6 +81,8 @@ func WriteStream(directory FS, name string, mode fs.FileMode, write func(io.Writ
 	}
 	return directory.Sync()
 }
+
+func formatTemporaryName(name string) string { return "." + name + ".tmp" }
 
 // ScrubFile replaces name with expected if its content on the device differs or is unreadable. It
 // leaves an absent file absent, since only an operator removes one.

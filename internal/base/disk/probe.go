@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 )
 
@@ -13,7 +14,20 @@ func ProbeWrite(directory FS, length int) error {
 	return errors.Join(WriteFile(directory, probeName, make([]byte, length), 0o600), RemoveIfExists(directory, probeName))
 }
 
-// IsFull reports whether err is a lack of space or quota, which leaves the stored data readable.
+// ProbeSpace is ProbeWrite while fileCount other files of one byte exist, so it also fails for a lack of inodes.
+func ProbeSpace(directory FS, length, fileCount int) error {
+	if fileCount == 0 {
+		return ProbeWrite(directory, length)
+	}
+	name := fmt.Sprint(probeName, fileCount)
+	err := WriteFile(directory, name, []byte{0}, 0o600)
+	if err == nil {
+		err = ProbeSpace(directory, length, fileCount-1)
+	}
+	return errors.Join(err, RemoveIfExists(directory, name))
+}
+
+// IsFull reports whether err is a lack of space, inodes or quota, which leaves the stored data readable.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }

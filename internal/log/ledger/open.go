@@ -34,6 +34,9 @@ func ListNames() []string {
 	return []string{genesisName, logName, chainName, headsName, servedName, publicationName, snapshotsName}
 }
 
+// ListOptionalNames returns the files that SaveSnapshot and SavePublication write. A replica continues if they do not fit.
+func ListOptionalNames() []string { return []string{pendingName, publicationName} }
+
 // Stored is what Open found and verified.
 type Stored struct {
 	Chain *verify.Chain

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/verify"
 )
@@ -65,6 +66,44 @@ func (l *Ledger) Prune(chain *verify.Chain, age time.Duration, now time.Time, re
 		break
 	}
 	return l.removeSnapshots(removed)
+}
+
+// FindPrunableSize returns the size of the newest verified snapshot that keeps every entry from firstIndex on, if
+// pruning behind it would remove entries, or else 0. It writes nothing.
+func (l *Ledger) FindPrunableSize(chain *verify.Chain, firstIndex int64) (int64, error) {
+	names, _, _, err := l.classifySnapshots()
+	for _, name := range slices.Backward(names) {
+		if name.size-firstIndex >= logstore.TileWidth || name.size-l.Log.FirstIndex() < logstore.TileWidth {
+			continue
+		}
+		_, err = l.verifySnapshot(name, chain)
+		if err == nil {
+			return name.size, nil
+		}
+	}
+	return 0, err
+}
+
+// PruneDirectory removes the snapshots and entry bodies before size, a result of FindPrunableSize, from a directory that is not
+// open. It works on a full disk, since it writes only after it has removed them.
+func PruneDirectory(directory disk.FS, size int64) error {
+	snapshots, err := directory.Sub(snapshotsName)
+	if err != nil {
+		return err
+	}
+	closed := &Ledger{snapshots: snapshots}
+	names, err := closed.listSnapshots()
+	if err != nil {
+		return err
+	}
+	if err := closed.removeSnapshots(slices.DeleteFunc(names, func(name snapshotName) bool { return name.size >= size })); err != nil {
+		return err
+	}
+	logDirectory, err := directory.Sub(logName)
+	if err != nil {
+		return err
+	}
+	return logstore.PruneDirectory(logDirectory, size)
 }
 
 // listPruningNeeds asks for a snapshot to prune behind, if the newest expired one of names, or else

@@ -2,9 +2,11 @@ package ledger_test
 
 import (
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/schema"
 )
@@ -34,6 +36,39 @@ func TestPruneWaitsForTheLocalClock(t *testing.T) {
 	f.pruneAfter(committed, retention)
 	f.requireFirstBundleOf(committed.head.Size)
 	f.requireRetainedLog(true, "after Prune")
+}
+
+func TestClosedDirectoryIsPrunedBehindASnapshotThatKeepsTheRetainedEntries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var states []committedState
+	for range 3 {
+		states = append(states, f.enrollHosts(300))
+		f.replayUntil(states[len(states)-1])
+		f.saveSnapshot(states[len(states)-1])
+	}
+	f.requireError(f.ledger.Log.Maintain(), nil)
+	middleSize := states[1].head.Size
+	middleStart := middleSize - middleSize%logstore.TileWidth
+	for firstIndex, expected := range map[int64]int64{0: 0, middleStart - logstore.TileWidth: states[0].head.Size, middleStart: middleSize} {
+		if size, err := f.ledger.FindPrunableSize(f.source.GetChain(), firstIndex); size != expected || err != nil {
+			t.Errorf("the prunable size for firstIndex %d is %d with error %v, expected %d", firstIndex, size, err, expected)
+		}
+	}
+
+	freeSpace := f.disk.ExhaustSpace("")
+	f.requireError(ledger.PruneDirectory(f.disk, middleSize), syscall.ENOSPC)
+	freeSpace()
+	if head, err := f.ledger.FindSnapshot(ledger.AgeRange{Max: retention}); err != nil || head.Size != middleSize {
+		t.Fatalf("the oldest snapshot is %v with error %v, expected that of size %d", head, err, middleSize)
+	}
+	f.requireError(ledger.PruneDirectory(f.disk, middleSize), nil)
+	f.restartLedger()
+	f.requireFirstBundleOf(middleSize)
+	f.requireRetainedLog(true, "after PruneDirectory")
+	if size, err := f.ledger.FindPrunableSize(f.source.GetChain(), middleStart); size != 0 || err != nil {
+		t.Errorf("the prunable size is then %d with error %v, expected 0", size, err)
+	}
 }
 
 // It is not parallel, because it measures the allocations of the process.

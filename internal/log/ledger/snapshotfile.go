@@ -26,7 +26,11 @@ type snapshotName struct {
 	age  time.Duration
 }
 
-const snapshotNameFormat = "%019d-%d"
+const (
+	snapshotNameFormat = "%019d-%d"
+	// pendingName is that of every snapshot until it is complete, so that crashes leave at most one partial file.
+	pendingName = "pending"
+)
 
 func (n snapshotName) String() string {
 	return fmt.Sprintf(snapshotNameFormat, n.size, n.age.Milliseconds())
@@ -72,7 +76,6 @@ func (l *Ledger) removeSnapshots(names []snapshotName) error {
 
 // SaveSnapshot durably adds a snapshot of view, the state at head.
 func (l *Ledger) SaveSnapshot(head *schema.Head, view *state.View) error {
-	const pendingName = "pending" // one name, so that crashes leave at most one partial file
 	err := disk.WriteStream(l.snapshots, pendingName, 0o600, func(output io.Writer) error {
 		checksum := sha256.New()
 		if err := WriteSnapshot(io.MultiWriter(output, checksum, pausingWriter(l.SnapshotThrottle.StartJob())), head, view); err != nil {

@@ -65,6 +65,12 @@ func readCheckpoint(directory disk.FS) (*checkpoint, *window, error) {
 	return saved, current, nil
 }
 
+func saveCheckpoint(directory disk.FS, saved *checkpoint) error {
+	data := wire.Marshal(saved)
+	checksum := sha256.Sum256(data)
+	return disk.WriteFile(directory, checkpointName, append(data, checksum[:]...), 0o600)
+}
+
 // Maintain compresses completed bundles, writes completed tiles to their files, makes earlier Fill
 // calls durable and releases memory. It returns at once if there is no such work. Call it about
 // once a second; Append runs concurrently.
@@ -91,7 +97,29 @@ func (s *Store) Prune(beforeIndex int64) error {
 		return err
 	}
 	// A crash here leaves segments that nothing reads. The next Prune removes them.
-	return s.recordFailure(s.files.removeSegments(s.missing.getFirstBundle()))
+	return s.recordFailure(removeSegments(s.files.segments, s.missing.getFirstBundle()))
+}
+
+// PruneDirectory is Prune for a log that is not open, and leaves the entries in the journal. It removes the segments
+// first, so that it works on a full disk. After a crash or an error, their entries may be missing instead of pruned.
+func PruneDirectory(directory disk.FS, beforeIndex int64) error {
+	saved, _, err := readCheckpoint(directory)
+	if err != nil {
+		return err
+	}
+	firstBundle := min(beforeIndex/TileWidth, findEdgeTile(BundleLevel, saved.tree.N).N)
+	if firstBundle <= saved.missing.firstBundle {
+		return nil
+	}
+	segments, err := directory.Sub(segmentDirectoryName)
+	if err != nil {
+		return err
+	}
+	if err := removeSegments(segments, firstBundle); err != nil {
+		return err
+	}
+	saved.missing.pruneBundles(firstBundle)
+	return saveCheckpoint(directory, saved)
 }
 
 // flush moves the checkpoint to the current size. The caller holds maintenanceMutex.
@@ -163,9 +191,7 @@ func (s *Store) writeCheckpoint(w *window) error {
 		return err
 	}
 	missing := s.missing.takeSnapshot()
-	data := wire.Marshal(&checkpoint{tree: w.tree, edge: rightEdge, journalNumber: s.journalNumber, missing: missing})
-	checksum := sha256.Sum256(data)
-	if err := disk.WriteFile(s.directory, checkpointName, append(data, checksum[:]...), 0o600); err != nil {
+	if err := saveCheckpoint(s.directory, &checkpoint{tree: w.tree, edge: rightEdge, journalNumber: s.journalNumber, missing: missing}); err != nil {
 		return err
 	}
 	s.checkpointSize.Store(w.tree.N)

@@ -211,15 +211,15 @@ func (f *tileFiles) sync() error {
 }
 
 // removeSegments removes the segments that hold only bundles before firstBundle.
-func (f *tileFiles) removeSegments(firstBundle int64) error {
-	numbers, err := listNumbers(f.segments, "")
+func removeSegments(segments disk.FS, firstBundle int64) error {
+	numbers, err := listNumbers(segments, "")
 	for _, number := range numbers {
 		if err == nil && number < uint64(firstBundle/segmentWidth) {
-			err = f.segments.Remove(formatSegmentName(int64(number)))
+			err = segments.Remove(formatSegmentName(int64(number)))
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return f.segments.Sync()
+	return segments.Sync()
 }

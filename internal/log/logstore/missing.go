@@ -78,6 +78,11 @@ type missingState struct {
 
 func (m *missingState) getLevel(level int) *intervalSet { return &m.numbers[level-BundleLevel] }
 
+func (m *missingState) pruneBundles(firstBundle int64) {
+	m.firstBundle = max(m.firstBundle, firstBundle)
+	m.getLevel(BundleLevel).remove(0, firstBundle)
+}
+
 func (m *missingState) countTiles() (count int64) {
 	for _, set := range m.numbers {
 		for _, numbers := range set {
@@ -197,8 +202,7 @@ func (m *missingTiles) removeTile(tile tlog.Tile) {
 func (m *missingTiles) pruneBundles(firstBundle int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state.firstBundle = max(m.state.firstBundle, firstBundle)
-	m.state.getLevel(BundleLevel).remove(0, firstBundle)
+	m.state.pruneBundles(firstBundle)
 	m.changed = true
 }
 

@@ -69,6 +69,8 @@ type Status struct {
 	Leader        string        `json:"leader"`
 	// Size is that of the replica's latest committed head.
 	Size int64 `json:"size"`
+	// FirstIndex is that of the first entry that the replica has not pruned.
+	FirstIndex int64 `json:"first_index,omitempty"`
 	// CertificateExpiry is zero without a transport certificate.
 	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
 	Peers             []PeerStatus `json:"peers"`

@@ -19,7 +19,9 @@ func (s *Session) getAttestation(call *protocol.GetAttestation, reply func(proto
 
 // getCheckpoint starts no threshold signature, since the caller may be anonymous.
 func (s *Session) getCheckpoint(reply func(protocol.Message)) *schema.Refusal {
-	s.node.publisher.AdoptFromPeers()
+	if !s.node.failed { // a peer's head may cause a commit
+		s.node.publisher.AdoptFromPeers()
+	}
 	head := s.node.publisher.GetHead()
 	if head == nil {
 		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s has no head with an origin signature yet", s.node.config.Name)

@@ -59,6 +59,9 @@ type Config struct {
 	KeyDirectory, DataDirectory disk.FS
 	// GetDataDirectoryFault, unless nil, returns why a new process would not find DataDirectory, or nil. It must not block.
 	GetDataDirectoryFault func() error
+	// ReadOnlyCause, unless nil, is a lack of space that has failed an earlier start. Open and Start then change neither
+	// directory, and the Node fails with it at the end of Start.
+	ReadOnlyCause error
 	// PeerHints maps member names to untrusted addresses.
 	PeerHints map[string]string
 
@@ -89,7 +92,7 @@ type Node struct {
 	failure error
 	// isKeyChainStale is set until Start has stored chain in the key directory.
 	isKeyChainStale bool
-	// openFailure is set if a full disk has left the storage only readable.
+	// openFailure is a failed write of Open or Start, or the ReadOnlyCause.
 	openFailure error
 
 	peers       peers.Table
@@ -136,6 +139,7 @@ type Node struct {
 // Open verifies what the directories hold and returns a Node that is idle until Start.
 // It is the first step of every start, the first boot included, and may run before the loop does.
 func Open(config Config) (*Node, error) {
+	config.wrapDirectories()
 	n := &Node{config: config, logger: config.Logger}
 	n.scheduler = haltingScheduler{config.Scheduler, n}
 	n.diskHealth = newDiskHealth(&n.config, n.scheduler)
@@ -233,14 +237,15 @@ func (n *Node) runMaintenanceTasks() {
 
 // mayVote reports whether the Node may sign votes, cosignatures and attestations.
 func (n *Node) mayVote() bool {
-	return n.startup.isComplete() && n.keys.MayVote() && n.peers.IsMember() && n.recovery.MayVote()
+	return !n.failed && n.startup.isComplete() && n.keys.MayVote() && n.peers.IsMember() && n.recovery.MayVote()
 }
 
-// stopOnError stops the Node if err is not nil, and reports whether it was not. No later callback runs.
+// stopOnError stops the Node if err is not nil, and reports whether it was not. No later callback of n.scheduler runs.
 func (n *Node) stopOnError(err error) bool {
 	if err != nil && !n.failed {
 		n.failed, n.failure = true, err
 		n.answerCheckpointReads()
+		sched.Every(n.config.Scheduler, env.MaintenanceInterval, n.revocations.Refresh)
 		n.config.OnFailure(err)
 	}
 	return err != nil
@@ -248,7 +253,7 @@ func (n *Node) stopOnError(err error) bool {
 
 func (n *Node) newNameServer() *names.Server {
 	return names.NewServer(names.ServerConfig{
-		Scheduler:        n.scheduler,
+		Scheduler:        n.config.Scheduler,       // it also serves after a failure
 		GetSigningDomain: n.chain.GetSigningDomain, // a new generation opens a new Node
 		Self:             func() schema.MemberID { return n.peers.GetSelf() },
 		Membership:       func() *schema.Membership { return n.committer.GetView().Membership() },

@@ -172,15 +172,6 @@ func (s *Session) chargeQuery() *schema.Refusal {
 	return nil
 }
 
-func isServedAfterFailure(call protocol.Message) bool {
-	switch call.(type) {
-	case *protocol.Cancel, *protocol.GetChain, *protocol.GetStatus, *protocol.GetConsistency, *protocol.GetReceipt:
-		return true
-	default:
-		return false
-	}
-}
-
 // BuildChainReply answers a GetChain, which needs neither a session nor a quorum.
 func (n *Node) BuildChainReply(call *protocol.GetChain) *protocol.ChainReply {
 	update := n.buildHeadUpdate(call.Epoch)
@@ -196,6 +187,8 @@ func (s *Session) checkEnrolled() *schema.Refusal {
 	switch {
 	case s.node.executor.GetView().MayReadNames(s.key):
 		return nil
+	case s.node.failed:
+		return s.node.checkServing()
 	case !s.node.startup.isComplete() || s.node.committer.GetTargetSize() > s.node.executor.GetSize():
 		return protocol.RefuseFor(env.PollInterval, schema.Unavailable, "%s is catching up and does not know the connection's key", s.node.config.Name)
 	default:

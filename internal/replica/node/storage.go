@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -94,9 +95,9 @@ func (n *Node) openStorage() (err error) {
 		}
 		return dataMark
 	}
-	n.openFailure = n.trackSizes(votes.WAL, stored)
+	n.openFailure = cmp.Or(n.config.ReadOnlyCause, n.trackSizes(votes.WAL, stored))
 	if err := n.wireComponents(stored, votes); err != nil {
-		return err
+		return errors.Join(err, votes.WAL.Close(), n.ledger.Close())
 	}
 	n.checkpointReads.saved.Store(n.getPublishedCheckpoint())
 	return nil

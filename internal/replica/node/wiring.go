@@ -105,6 +105,7 @@ func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
 		IsPromised: n.recovery.IsPromised, IsBusy: n.frontend.IsBusy, OnHeadSigned: n.publisher.ObserveSigned,
 	})
 	n.signer.RecordBatches(stored.Batches)
+	shared.Scheduler = n.config.Scheduler // the CRLs are also served after a failure
 	n.revocations.Init(signing.RevocationConfig{
 		Env: shared, Executor: &n.executor, Committer: &n.committer, Signer: &n.signer,
 		MayVote: n.mayVote, IsResumed: n.recovery.IsResumed, HasQuorum: n.hasQuorum, BoundCommittedSize: n.boundCommittedSize,

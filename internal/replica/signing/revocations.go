@@ -134,10 +134,10 @@ func (r *RevocationCache) ConfirmCurrency() {
 	r.SignCommitted()
 }
 
-// canAnswerWaiter delays a restored CRL that may be outdated until the waiter's deadline. With a quorum the
-// caller has a newer one by then, from this replica or from another.
+// canAnswerWaiter delays a CRL that may be outdated, since it is restored or the replica is read-only, until the waiter's deadline.
+// With a quorum the caller has a newer one by then, from this replica or from another.
 func (r *RevocationCache) canAnswerWaiter(waiter *publication.Waiter) bool {
-	isDelayed := r.isRestored && !r.isCurrent(r.served.GetIndex()) && r.Scheduler.Now() < waiter.Deadline
+	isDelayed := (r.isRestored || r.IsStopped()) && !r.isCurrent(r.served.GetIndex()) && r.Scheduler.Now() < waiter.Deadline
 	return r.served.GetIndex() >= waiter.MinIndex && !isDelayed
 }
 

@@ -51,6 +51,8 @@ func (r *RevocationCache) ServeRSASignature(call *protocol.GetRSASignature, repl
 	switch {
 	case !r.IsResumed() || call.ListIndex >= r.Committer.GetView().LogSize() || !r.Signer.history.isRecent(call.ListIndex):
 		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s has no recent revocation list with index %d", r.Name, call.ListIndex)
+	case r.IsStopped() && r.rsa.signatures[target] == nil:
+		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s is read-only, and has no RSA signature of the revocation list with index %d", r.Name, call.ListIndex)
 	case r.rsa.waiterCount >= maxRSAWaiters && r.rsa.signatures[target] == nil:
 		return protocol.RefuseFor(time.Second, schema.Overloaded, "%d calls wait for an RSA signature", maxRSAWaiters)
 	}

@@ -24,7 +24,7 @@ const (
 	maxSnapshotDeferral    = 8
 	// snapshotScrubRate, in bytes per second, takes about a thousandth of a core.
 	snapshotScrubRate = 1 << 20
-	// maxSaveDelay bounds the backoff after a full disk. Each attempt briefly takes all the free space.
+	// maxSaveDelay bounds the backoff after a full disk. Each attempt briefly takes the free space that no other write of the replica needs.
 	maxSaveDelay = 5 * time.Minute
 )
 
