@@ -42,7 +42,7 @@ func (b *Blocking) WatchStatus() <-chan struct{} {
 // Resolve returns the answer to query, and waits for a sync if Lookup has none.
 func (b *Blocking) Resolve(ctx context.Context, query Query) (Answer, error) {
 	answer, err := b.Lookup(query)
-	if err == nil || errors.Is(err, ErrInvalidName) {
+	if err == nil || isFinalError(err) {
 		return answer, err
 	}
 	return b.awaitAnswer(ctx, query)

@@ -11,6 +11,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/calling"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -56,7 +57,7 @@ func (r *Resolver) scheduleExchange() {
 		return
 	}
 	startAt := max(r.refreshAt, r.nextSyncAt)
-	if startAt > r.nextSyncAt && len(r.listMisses(current, 1)) > 0 {
+	if startAt > r.nextSyncAt && (current.needsPage() || len(r.listMisses(current, 1)) > 0) {
 		startAt = r.nextSyncAt
 	}
 	if r.timerSet && r.timerAt <= startAt {
@@ -80,7 +81,7 @@ func (r *Resolver) startExchange() {
 		t.nonce, t.preimage = r.createNonce()
 		r.nonceCreatedAt, r.isRefreshRequested = now, false
 	}
-	t.added = r.listMisses(base, maxAddedNames)
+	t.added = r.listMisses(base, r.additionLimit.nameCount)
 	if t.nonce != nil && base.getTTL(now) > 0 && base.refreshError == nil && !r.mustReduce {
 		t.added = r.takeInheritedQueries(base, t.added)
 	}
@@ -91,7 +92,10 @@ func (r *Resolver) startExchange() {
 	r.exchange, r.nextSyncAt = e, now+minSyncInterval+missInterval*time.Duration(len(e.added))
 	if e.nonce == nil && base.getTTL(now) > 0 {
 		// Freshness comes first, so a refresh does not wait long for misses.
-		r.afterInExchange(max(r.refreshAt-now, RefreshInterval), func(*exchange) { r.finishExchange(nil) })
+		r.afterInExchange(max(r.refreshAt-now, RefreshInterval), func(e *exchange) {
+			r.reduceAdditionLimit(e)
+			r.finishExchange(nil)
+		})
 	}
 	r.startAtPreferredTier(e)
 }
@@ -114,7 +118,7 @@ func (r *Resolver) callReplicas(e *exchange) {
 	switch {
 	case e.isForRelay && e.base.head != nil: // It must pass f replicas before its resolvers hedge.
 		call.hedgeInterval = min(interval, max(min(2*r.lastLatency, r.maxRelayHedgeInterval), minHedgeInterval))
-	case e.nonce == nil && e.base.fill == nil || e.base.head == nil && !e.mirror: // A lookup waits, and a hedge is small.
+	case e.nonce == nil && e.base.fill == nil && e.pageLength < protocol.MinPageLength || e.base.head == nil && !e.mirror: // A lookup waits, and a hedge is small.
 		call.hedgeInterval = minHedgeInterval
 	case e.hasTriedRelays:
 		call.hedgeInterval = interval
@@ -179,9 +183,8 @@ func (r *Resolver) sendRequest(e *exchange, a *attempt, withSelection bool) {
 	}
 	request := t.request
 	request.Nonce = t.nonce
-	if a.startedAt = r.config.Scheduler.Now(); withSelection {
-		held := e.base.partial.Selection()
-		request.Held = &HeldSelection{held.Sample(), held.Selectors()}
+	if a.startedAt = r.config.Scheduler.Now(); withSelection || t.isRestart {
+		request.Held = &HeldSelection{t.held.Sample(), t.held.Selectors()}
 	}
 	a.sync(wire.Marshal(&request), func(payload []byte, err error) {
 		if a.isAtRelay && err == nil {
@@ -262,6 +265,11 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 		return
 	}
 	r.mustReduce = e.isLinkTooSlow(verified, r.lastLatency)
+	r.mustRestart, r.hasSyncFailed = r.mustRestart && e.nonce == nil, false
+	r.adaptAdditionLimit(e, verified.replyLength)
+	if e.pageLength > 0 { // It stays within the server's limit on bytes a second.
+		r.nextSyncAt = max(r.nextSyncAt, e.startedAt+2*byteCost*time.Duration(verified.replyLength))
+	}
 	r.publishView(verified)
 	if e.nonce != nil {
 		r.inheritFallbackRecords()
@@ -279,7 +287,8 @@ func (r *Resolver) failExchange(e *exchange, summary error) {
 	err := e.describeFailure(summary)
 	retryAt := max(e.startedAt+RefreshInterval, r.config.Scheduler.Now()+backoff.Draw(rand.New(r.random), minHedgeInterval/2, minHedgeInterval*3/2))
 	r.refillStaleMirror(e)
-	r.isHeadRelayed, r.correctLatency = false, 0
+	r.isHeadRelayed, r.correctLatency, r.hasSyncFailed = false, 0, true
+	r.reduceAdditionLimit(e)
 	if e.nonce == nil {
 		r.nextSyncAt, r.isSuspended = retryAt, r.owner != nil && !r.isRequired
 		r.failStaleWatches(err)

@@ -77,7 +77,7 @@ func (r *Resolver) takeInheritedQueries(base *view, added []Query) []Query {
 	maxCount, leafCount := min(len(added)+maxInheritedPerSync, maxAddedNames), 0
 	for len(r.inheritedQueue) > 0 && len(added) < maxCount {
 		next := r.inheritedQueue[0]
-		if next.expiry > r.config.Scheduler.Now() && base.records[next.query] == nil && !slices.Contains(added, next.query) {
+		if next.expiry > r.config.Scheduler.Now() && base.records[next.query] == nil && base.findPartialName(next.query) == nil && !slices.Contains(added, next.query) {
 			if leafCount > 0 && leafCount+next.leafCount > maxInheritedLeavesPerSync {
 				break
 			}

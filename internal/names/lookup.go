@@ -23,9 +23,16 @@ var (
 	ErrOverloaded = errors.New("too many uncached names")
 	// ErrInvalidName reports a name that cannot be registered.
 	ErrInvalidName = errors.New("invalid name")
+	// ErrAnswerTooLarge reports a name whose endpoints exceed the limit of one answer.
+	ErrAnswerTooLarge = errors.New("answer is too large")
 	// ErrClosed reports a Resolver that has been closed.
 	ErrClosed = errors.New("resolver is closed")
 )
+
+// isFinalError reports whether err is one of Lookup that no sync would change.
+func isFinalError(err error) bool {
+	return errors.Is(err, ErrInvalidName) || errors.Is(err, ErrAnswerTooLarge)
+}
 
 // A Query names a set of endpoints.
 type Query struct {
@@ -164,7 +171,7 @@ func (r *Resolver) Lookup(query Query) (Answer, error) {
 		if record == nil && ttl == 0 {
 			return r.lookUpInFallback(query)
 		} else if record == nil {
-			return Answer{}, ErrNotCached
+			return Answer{}, view.explainMiss(query.normalize(), now)
 		}
 	}
 	record.decodeOnce()

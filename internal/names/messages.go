@@ -121,6 +121,8 @@ type SyncReply struct {
 	// RefreshInterval asks for the time from this nonce to the next, to shed load and to
 	// meet a cohort. It is one replica's word, and the resolver bounds it.
 	RefreshInterval time.Duration
+	// IsDeferred is set if Delta has only the samples of the added names. See partialname.go.
+	IsDeferred bool
 }
 
 // Wire implements the canonical encoding.
@@ -132,6 +134,7 @@ func (r *SyncReply) Wire(c *wire.Codec) {
 	wire.Optional(c, &r.Relayed)
 	c.Bytes(&r.Delta, MaxDeltaLength)
 	schema.WireDuration(c, &r.RefreshInterval)
+	wire.Extension(c, &r.IsDeferred, (*wire.Codec).Bool)
 }
 
 // GetRefreshInterval returns RefreshInterval up to its maximum, or the default in place of one that is too short.

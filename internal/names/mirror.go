@@ -212,5 +212,8 @@ func (r *Resolver) handleRejection(e *exchange, refusal error) {
 	if e.mirror && getRefusal(refusal).Code == errBaseNotRetained.Code {
 		r.setFill(e.base.makeEmptyFill(e.base.head))
 	}
+	if !e.mirror && getRefusal(refusal).Code == schema.Conflict {
+		r.handleOversizedReply(e, refusal)
+	}
 	r.failExchange(e, errors.New("the replicas have refused the sync"))
 }

@@ -46,7 +46,7 @@ func RankRelays(relays []schema.Endpoint, hostKey schema.PublicKey) (addresses [
 
 // isIdle reports whether nothing but WatchRelays needs a sync.
 func (r *Resolver) isIdle(v *view) bool {
-	return len(r.waiters) == 0 && !r.isRefreshRequested &&
+	return len(r.waiters) == 0 && !r.isRefreshRequested && !v.needsPage() &&
 		!slices.ContainsFunc(v.subscribed, func(record *Record) bool { return !slices.Contains(r.relayQueries, record.query) }) &&
 		!slices.ContainsFunc(r.watches, func(w *watch) bool {
 			return !slices.Contains(r.relayQueries, w.query.normalize()) || !w.query.AllowStale

@@ -27,7 +27,7 @@ func (s *Server) buildReplies(w *replyWorker, batch []*pendingSync, membership *
 		case pending.Mirror != nil:
 			w.delta, err = s.appendMirrorUpdate(w.delta[:0], pending)
 		default:
-			w.delta, err = w.encoder.Append(w.delta[:0], &pending.base, &pending.next, MaxDeltaLength)
+			err = w.encodeDelta(pending)
 		}
 		switch {
 		case errors.Is(err, errBaseNotRetained):
@@ -38,12 +38,31 @@ func (s *Server) buildReplies(w *replyWorker, batch []*pendingSync, membership *
 			pending.refusal = schema.Refuse(schema.Unavailable, "prove consistency: %v", err)
 		default:
 			reply.Freshness, reply.Relayed, reply.Delta, reply.RefreshInterval = pending.freshness, pending.relayed, w.delta, pending.interval
+			reply.IsDeferred = pending.isDeferred
 			pending.payload = wire.Marshal(&reply)
 		}
 	}
 	if cap(w.delta) > 1<<20 { // Few replies need so much.
 		w.delta = nil
 	}
+}
+
+// encodeDelta defers the added names of a long reply, if it may.
+func (w *replyWorker) encodeDelta(pending *pendingSync) (err error) {
+	if pending.deferral != nil {
+		if w.delta, err = w.encoder.Append(w.delta[:0], &pending.base, &pending.next, maxUndeferredLength); err == nil {
+			return nil
+		}
+		pending.isDeferred, pending.next.Selection = true, pending.base.Selection.Update(pending.deferral.add, pending.deferral.remove)
+	}
+	w.delta, err = w.encoder.Append(w.delta[:0], &pending.base, &pending.next, MaxDeltaLength)
+	return err
+}
+
+// A deferral is the change of selection that may replace the one with nextID.
+type deferral struct {
+	add, remove []delta.Selector
+	nextID      uint64
 }
 
 type headerKey struct {

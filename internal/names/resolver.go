@@ -104,6 +104,11 @@ type Resolver struct {
 	statedQueueDelay time.Duration
 	// mustReduce is set if the last sync was large and slow, although the server had no queue.
 	mustReduce bool
+	// mustRestart is set if the last sync exceeded a reply without any addition, and hasSyncFailed if it failed at all.
+	mustRestart, hasSyncFailed bool
+	// Until samplesFirstUntil, each query with All is a partial name first.
+	samplesFirstUntil time.Duration
+	additionLimit     additionLimit
 	// isHeadRelayed is set if a relay has answered the last sync.
 	isHeadRelayed bool
 	relayHealth   *calling.RelayHealth
@@ -141,6 +146,7 @@ func NewResolver(config ResolverConfig) (*Resolver, error) {
 		return nil, fmt.Errorf("read the resolver's seed: %w", err)
 	}
 	r := &Resolver{config: config, random: rand.NewChaCha8(seed), relayHealth: new(calling.RelayHealth)}
+	r.additionLimit.nameCount = maxAddedNames
 	sample := delta.Sample{Path: r.generateHash(), MaxLeaves: nametrie.SampleSize, MaxOffset: maxSampleOffset}
 	initial := &view{partial: delta.NewPartial(sample), selectionID: r.random.Uint64(), records: map[Query]*Record{}}
 	if config.Mirror {
@@ -163,7 +169,7 @@ func (r *Resolver) generateHash() (hash schema.Hash) {
 // otherwise after the syncs that it takes. The name then stays cached until it is idle.
 func (r *Resolver) Resolve(query Query, done func(Answer, error)) {
 	switch answer, err := r.Lookup(query); {
-	case err == nil || errors.Is(err, ErrInvalidName):
+	case err == nil || isFinalError(err):
 		done(answer, err)
 	case r.closed:
 		done(Answer{}, ErrClosed)

@@ -102,6 +102,8 @@ type pendingSync struct {
 	oldNameRoot          schema.Hash
 	// base has an empty trie if the resolver's version is no longer retained.
 	base delta.Version
+	// deferral is nil unless the reply may be deferred.
+	deferral *deferral
 	// isRefresh is set if the sync has a nonce and a base, and no relay's round waits for it. It adds no name.
 	isRefresh bool
 	// isNewSession is set if the request spells out its selection, as a hedge does, which is late already.
@@ -120,6 +122,8 @@ type pendingSync struct {
 	interval  time.Duration
 	head      *schema.Head // nil if the resolver stays at its own
 	next      delta.Version
+	// isDeferred is set if the selection of next is that of deferral.
+	isDeferred bool
 	// steps is set for a mirror.
 	steps     []*sharedStep
 	freshness *verify.FreshnessProof

@@ -38,6 +38,8 @@ func (l *rateLimit) addCost(now, cost time.Duration)         { l.fullAt = max(l.
 type Session struct {
 	// GetRelayHost, unless nil, returns the name of the connection's host if that is granted to be a relay, or "".
 	GetRelayHost func() string
+	// NeedsWholeReplies is set for a program before protocol.PagedRepliesVersion.
+	NeedsWholeReplies bool
 
 	server *Server
 	*share
@@ -135,7 +137,12 @@ func (s *Session) admitSync(payload []byte) (*pendingSync, *schema.Refusal) {
 	}
 	base := server.versions.findTrie(request.Size, request.NameRoot)
 	isMirror := request.Mirror != nil
+	var allowed *deferral
+	if add := deferSelectors(request.Add, held); add != nil && !s.NeedsWholeReplies {
+		allowed = &deferral{add, request.Remove, request.NextID}
+	}
 	return &pendingSync{
+		deferral:     allowed,
 		SyncOptions:  request.SyncOptions,
 		claimsRelay:  request.IsRelayTier && isMirror,
 		isRefresh:    request.Nonce != nil && len(request.Add) == 0 && base.Len() > 0 && (!request.IsRelayTier || !isMirror),
@@ -182,6 +189,9 @@ func (s *Session) storeSelections(selections ...storedSelection) {
 func (s *Session) finishSync(pending *pendingSync) {
 	s.pendingCount--
 	s.server.releaseRelayPriority(pending)
+	if pending.isDeferred && len(s.stored) > 0 && s.stored[0].id == pending.deferral.nextID {
+		s.storeSelections(append([]storedSelection{{getDeferredID(pending.deferral.nextID), pending.next.Selection}}, s.stored[1:]...)...)
+	}
 	stats := &s.server.stats
 	if pending.refusal == nil {
 		stats.Syncs++

@@ -50,6 +50,9 @@ func (s *Server) finishBuild(built *pendingSync) {
 	if built.refusal != nil && !built.refusal.Code.Temporary() {
 		length = MaxDeltaLength // the work was done before the limit stopped it
 	}
+	if built.isDeferred {
+		length += maxUndeferredLength
+	}
 	owner.limit.addCost(now, byteCost*time.Duration(length))
 	owner.isBuilding = false
 	for !owner.isBuilding && len(owner.settled) > 0 {

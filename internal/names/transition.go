@@ -29,8 +29,16 @@ type transition struct {
 	// mayBeDropped, unless nil, admits the heads of earlier epochs for which it is false.
 	mayBeDropped func(*schema.Head) bool
 
-	added       []Query
-	evicted     map[*Record]bool
+	added   []Query
+	evicted map[*Record]bool
+	// partialNames replaces that of base. The reply adds about pageLength bytes of them, and a range of pagedQuery unless that is zero.
+	partialNames []partialName
+	pageLength   int
+	pagedQuery   Query
+	// held is the selection of base, or the part of it that stays if isRestart is set.
+	held      delta.Selection
+	isRestart bool
+
 	selection   delta.Selection
 	selectionID uint64
 	request     SyncRequest
@@ -55,13 +63,18 @@ func (t *transition) verifyReply(chain *verify.Chain, payload []byte) (*update, 
 	if err := wire.Unmarshal(payload, &reply); err != nil {
 		return nil, err
 	}
+	if reply.IsDeferred {
+		if t = t.deferAdditions(); t == nil {
+			return nil, errors.New("reply is deferred, although the request adds no name of unknown size")
+		}
+	}
 	next := *t.base
 	var err error
 	next.head, err = t.verifyHead(chain, &reply) // a larger head inherits the deadline
 	if err != nil {
 		return nil, err
 	}
-	next.selectionID = t.selectionID
+	next.selectionID, next.partialNames = t.selectionID, t.partialNames
 	if t.nonce != nil {
 		next.deadline, next.refreshError = t.startedAt+MaxStaleness-driftMargin, nil
 	}

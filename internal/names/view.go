@@ -30,6 +30,8 @@ type view struct {
 	subscribed []*Record
 	// records indexes subscribed and, in a mirror, the sampled Record of every service.
 	records map[Query]*Record
+	// partialNames are those of which partial holds only a sample and the first pages.
+	partialNames []partialName
 	// derived maps a Query with All to the Record that a lookup has built. It is nil except in a mirror.
 	derived *sync.Map
 }

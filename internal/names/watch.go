@@ -26,7 +26,7 @@ type watch struct {
 
 // Watch keeps query cached, and calls callback on the loop with its first answer and then with each
 // that differs: other endpoints, or ErrNotFresh when the deadline passes and once more if its cause becomes
-// an Unauthorized refusal. Changes between two syncs are coalesced. Callback never runs before Watch
+// an Unauthorized refusal, or ErrAnswerTooLarge. Changes between two syncs are coalesced. Callback never runs before Watch
 // has returned or after cancel, which must be called on the loop.
 func (r *Resolver) Watch(query Query, callback func(Answer, error)) (cancel func(), err error) {
 	switch err := query.Validate(); {
@@ -88,7 +88,7 @@ func (r *Resolver) notifyWatch(w *watch) {
 	refusal := getRefusal(err)
 	isUnauthorized := refusal != nil && refusal.Code == schema.Unauthorized
 	switch {
-	case errors.Is(err, ErrNotFresh) && (!w.refused || isUnauthorized && !w.isUnauthorized):
+	case (errors.Is(err, ErrNotFresh) || isFinalError(err)) && (!w.refused || isUnauthorized && !w.isUnauthorized):
 		w.record, w.refused, w.isUnauthorized = nil, true, isUnauthorized
 		w.callback(Answer{}, err)
 	case err == nil && w.isNewAnswer(answer):

@@ -9,6 +9,7 @@ func (s *Session) serveSync(c *call, sync *protocol.Sync) {
 	if s.names == nil {
 		s.names = s.core.names.NewSession()
 		s.names.SetAccount(string(c.Key[:]))
+		s.names.NeedsWholeReplies = sync.NeedsWholeReply
 		s.conn.EnableSampling(string(c.Key[:]))
 	}
 	s.names.HandleSync(sync.Payload, func(payload []byte, refusal *schema.Refusal) {

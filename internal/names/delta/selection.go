@@ -159,6 +159,12 @@ func (s Selection) Sample() Sample { return s.sample }
 // Selectors returns the selectors in order. The caller must not modify them.
 func (s Selection) Selectors() []Selector { return s.selectors }
 
+// Contains reports whether selector is one of the Selection.
+func (s Selection) Contains(selector Selector) bool {
+	_, found := slices.BinarySearchFunc(s.selectors, selector, compareSelectors)
+	return found
+}
+
 // Update returns the Selection without the selectors in remove and then with those in add.
 func (s Selection) Update(add, remove []Selector) Selection {
 	if len(add)+len(remove) == 0 {

@@ -5,8 +5,8 @@ import "time"
 const (
 	// MinPageLength and MaxPageLength bound the bytes of one part of a long transfer.
 	MinPageLength, MaxPageLength = 32 << 10, 1 << 20
-	// pageDuration is how long a page should occupy the link, on which a sync waits behind it.
-	pageDuration = 500 * time.Millisecond
+	// PageDuration is how long a page should occupy the link, on which a sync waits behind it.
+	PageDuration = 500 * time.Millisecond
 )
 
 // A PageLength adapts the parts of a long transfer to the link. The zero value is MinPageLength.
@@ -18,9 +18,9 @@ func (p *PageLength) Get() int { return max(p.length, MinPageLength) }
 // Adapt takes a page of length bytes that has arrived latency after its request.
 func (p *PageLength) Adapt(length int, latency time.Duration) {
 	switch {
-	case latency > pageDuration:
+	case latency > PageDuration:
 		p.length = p.Get() / 2
-	case latency < pageDuration/2 && length >= p.Get()/2:
+	case latency < PageDuration/2 && length >= p.Get()/2:
 		p.length = min(2*p.Get(), MaxPageLength)
 	}
 }

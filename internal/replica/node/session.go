@@ -102,7 +102,7 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 		if s.client.IsRelay() {
 			n.relayCallAt = n.scheduler.Now()
 		}
-		return s.syncNames(call.Payload, reply)
+		return s.syncNames(call, reply)
 	case *protocol.HeartbeatColumn:
 		return s.recordColumn(call, reply)
 	}
@@ -196,19 +196,20 @@ func (s *Session) checkEnrolled() *schema.Refusal {
 	}
 }
 
-func (s *Session) syncNames(payload []byte, reply func(protocol.Message)) *schema.Refusal {
+func (s *Session) syncNames(call *protocol.Sync, reply func(protocol.Message)) *schema.Refusal {
 	if refusal := s.checkEnrolled(); refusal != nil {
 		return refusal
 	}
 	if s.names == nil {
 		s.names = s.node.names.NewSession()
 		s.names.SetAccount(string(ingress.GetAccount(s.node.executor.GetView(), s.key)))
+		s.names.NeedsWholeReplies = call.NeedsWholeReply
 		s.names.GetRelayHost = func() string {
 			name, _ := s.node.executor.GetView().FindRelay(s.key)
 			return name.Instance
 		}
 	}
-	s.names.HandleSync(payload, func(payload []byte, refusal *schema.Refusal) {
+	s.names.HandleSync(call.Payload, func(payload []byte, refusal *schema.Refusal) {
 		if refusal != nil {
 			reply(&protocol.Refused{Refusal: *refusal})
 		} else {

@@ -181,6 +181,10 @@ type Client struct {
 	FetchCount int
 	// IsPartitioned discards the requests to replicas.
 	IsPartitioned bool
+	// LinkRate, unless 0, is the bytes a second that all replies share.
+	LinkRate int
+	// NeedsWholeReplies makes the replicas defer no name, as those of the last release.
+	NeedsWholeReplies bool
 	// LinkFaults, if set, replaces the Faults of every replica for this Client.
 	LinkFaults *Faults
 
@@ -188,6 +192,8 @@ type Client struct {
 	relayHost string
 	cluster   *Cluster
 	caller    *calling.Caller[schema.MemberID]
+	// linkIdleAt is when the link has carried all replies so far.
+	linkIdleAt time.Duration
 	// usedAt holds the time of the last sync to each member.
 	usedAt   map[schema.MemberID]time.Duration
 	chain    *verify.Chain
@@ -276,6 +282,7 @@ func (c *Client) Sync(member schema.MemberID, payload []byte, reply func([]byte,
 		if c.sessions[member] == nil {
 			c.sessions[member] = replica.Server.NewSession()
 			c.sessions[member].GetRelayHost = func() string { return c.relayHost }
+			c.sessions[member].NeedsWholeReplies = c.NeedsWholeReplies
 		}
 		return c.sessions[member]
 	})
@@ -293,7 +300,7 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 			return
 		}
 		sendReply := func(payload []byte, refusal *schema.Refusal) {
-			scheduler.After(c.cluster.Delay+faults.ReplyDelay, func() {
+			scheduler.After(c.cluster.Delay+faults.ReplyDelay+c.occupyLink(len(payload)), func() {
 				c.ReplyLength += len(payload)
 				if refusal != nil {
 					reply(nil, errors.Join(refusal))
@@ -314,6 +321,16 @@ func (c *Client) deliverSync(faults *Faults, payload []byte, reply func([]byte, 
 			}
 		})
 	})
+}
+
+// occupyLink returns the time until the link has carried length further bytes.
+func (c *Client) occupyLink(length int) time.Duration {
+	if c.LinkRate == 0 {
+		return 0
+	}
+	now := c.cluster.Scheduler.Now()
+	c.linkIdleAt = max(c.linkIdleAt, now) + time.Duration(length)*time.Second/time.Duration(c.LinkRate)
+	return c.linkIdleAt - now
 }
 
 func alterMessage[T any, P wire.Pointer[T]](payload []byte, alter func(P)) []byte {

@@ -1,0 +1,65 @@
+package names
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lomafreight/septet/internal/names/delta"
+)
+
+// A server that no longer retains a resolver's version must send its whole selection. So a resolver that has been away
+// restarts with as many names as a short reply holds, and its watches and lookups add the others again.
+
+const (
+	// selectorProofLength is about what the path to one name adds to a reply without a base.
+	selectorProofLength = 512
+	// maxRestartLength takes half a second at 2 Mbit/s.
+	maxRestartLength = 128 << 10
+)
+
+// needsRestart reports whether the sync t may have no base. While replicas refuse for lack of a quorum, their head stays.
+func (r *Resolver) needsRestart(t *transition) bool {
+	if t.nonce == nil || t.mirror {
+		return false
+	}
+	refusal := getRefusal(t.base.refreshError)
+	return r.mustRestart || t.startedAt-t.base.deadline >= retention-MaxStaleness && (refusal == nil || !refusal.Code.Temporary())
+}
+
+// planRestart makes t ask for a proof without a base, unless the cache is short. It keeps the reserved names, the watched ones,
+// and then those that were used last.
+func (r *Resolver) planRestart(t *transition) {
+	isWatched := map[Query]bool{}
+	for _, watch := range r.watches {
+		isWatched[watch.query.normalize()] = true
+	}
+	var ranked [3][]*Record
+	usedAt := map[*Record]int64{} // Lookups change it during the sort.
+	for _, record := range t.base.subscribed {
+		rank := 2
+		if record.query.isReserved() && isWatched[record.query] {
+			rank = 0
+		} else if isWatched[record.query] {
+			rank = 1
+		}
+		ranked[rank], usedAt[record] = append(ranked[rank], record), record.usedAt.Load()
+	}
+	slices.SortStableFunc(ranked[2], func(a, b *Record) int { return cmp.Compare(usedAt[b], usedAt[a]) })
+	var kept []delta.Selector
+	length := 0
+	for _, record := range slices.Concat(ranked[:]...) {
+		if next := length + selectorProofLength + len(record.values); next <= maxRestartLength {
+			kept, length = append(kept, record.selector), next
+		} else {
+			t.evicted[record] = true
+		}
+	}
+	if len(t.evicted)+len(t.base.partialNames) == 0 {
+		return
+	}
+	t.isRestart, t.held = true, delta.NewSelection(t.held.Sample()).Update(kept, nil)
+	t.request.HeldID, t.request.HeldOffsets = r.random.Uint64(), ""
+	clear(t.request.NameRoot[:])
+	// The next sync adds the names whose samples it holds, in pages.
+	t.added = slices.DeleteFunc(t.added[:min(len(t.added), minAddedNames)], func(query Query) bool { return query.All && !isDeferrable(query.getSelector(), t.held) })
+}
