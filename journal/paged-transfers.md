@@ -11,7 +11,8 @@ a million entries on the CRL, or 22 MB, which no new host could fetch at all.
 The receiver pulls one page at a time, and each page is cut from the server's current version. So a server keeps nothing for a transfer, its send queue holds one page for each host,
 and a sync waits behind at most one page. `protocol.PageLength` doubles or halves the page, between 32 KiB and 1 MiB, until it takes 250 to 500 ms.
 
-A server learns from the handshake whether a client knows pages, and a client asks for a page only where a server has offered that. So neither side sends what 717bba9d rejects, and nothing waits for the raise.
+A server learns from the handshake whether a client knows pages, and a client asks for a page only where a server has offered that. So neither side sends what 717bba9d rejects. Only short pages of
+mirrors and listings wait for state version 5: a mirror must ask for them unprompted, and a relay passes one listing to hosts of either release.
 
 ### CRLs
 
@@ -40,3 +41,39 @@ two thirds of the link, until a download also paused for a shorter one. With a f
 | 2.2 MB, real processes | missing after 200 s and 50 MB | 10 s, 2.5 MB |
 | 16.8 MB, virtual time | refused | 86 s, 17.0 MB, with at most 0.4 s of queue |
 | 2.2 MB, with all connections reset every 4 s | | 13 s |
+
+### Names
+
+The selectors of a sync are prefixes, so a large name needs no new kind of proof. The resolver holds its sample, which proves the number of leaves, and a growing range of its keys. That range takes at most 16 selectors.
+Each sync verifies the new page and keeps the earlier ones current, at any server. The last one replaces the ranges with the whole name.
+
+A resolver does not know the size of a name before its first reply. So a server whose delta would exceed 256 KiB selects only the samples of the added names, and says so. It may not once the resolver holds a sample, so a liar
+gains one sync. If replicas of 717bba9d refuse a reply for its length, the resolver asks for samples first for 10 minutes.
+
+Without a base, a reply holds the whole selection. After 15 s without a sync, a resolver therefore restarts with 128 KiB of its names, unless the replicas have been refusing for lack of a quorum, whose head stays. The number of names that one sync
+adds then grows from 8 to 255, and halves after a long and slow reply.
+
+| Option | Why it lost |
+|---|---|
+| Always ask for the sample first | Each first lookup of all endpoints, and so each Consul read, would take two syncs. |
+| Refuse a long reply, and let the resolver divide it | A refusal cannot be verified, so each large name would send its host to the replicas. |
+| Evict the 256 largest names after a pause | 4,000 small names still take 2.6 MB, or 10 s at 2 Mbit/s. |
+
+**Costs.** A name of over 256 KiB takes at least five syncs, and comes at 5 MB a second at most. A resolver that was away for 15 s loses most of its cache.
+
+**Wrong guess.** I expected deferral to bound every reply. But 255 small names are their own samples, and took 640 kB. Hence the limit on their number.
+
+### Mirrors and listings
+
+Both had pages of a fixed count, so that a liar cannot prolong them: 32,768 leaves are 0.7 to 9 MB, and 512 registrations up to 4 MB. A page may now also end at a length, which its receiver checks. A listing's is 128 KiB. A mirror asks for
+short pages only after a fill has timed out, since a liar can fill it 20 times more slowly with them. Relays never do.
+
+### What else grows
+
+| Transfer | Bound |
+|---|---|
+| The CRL of an RSA root | Only its signature travels. |
+| A relay's send queues | 64 KiB for each host at first. A page grows only while it arrives within 250 ms. |
+| Epoch chain, state snapshot | 64 links, or one chunk, in a reply |
+| Receipts and consistency proofs | logarithmic in the log |
+| The changes to a mirror or to cached names in one sync | Not divided. A link that is slower than the changes cannot follow them. |

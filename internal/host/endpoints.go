@@ -108,7 +108,11 @@ func (c endpointCluster) GetMembership() *schema.Membership {
 }
 
 func (c endpointCluster) ReadPage(scope *sched.Scope, call *protocol.GetRegistrations, done func(reconcile.Page, error)) {
-	peers.Call(c.Peers, scope, peers.Options{Route: peers.ViaRelays}, call, func(reply *protocol.RegistrationsReply) (reconcile.Page, error) {
+	options := peers.Options{Route: peers.ViaRelays}
+	if call.First != (schema.Hash{}) { // The listing is long, and an early hedge would share a slow link with the page.
+		options.MinTimeout = 2 * protocol.PageDuration
+	}
+	peers.Call(c.Peers, scope, options, call, func(reply *protocol.RegistrationsReply) (reconcile.Page, error) {
 		if err := c.Reader.VerifyStateHead(&reply.Head, call.MinSize); err != nil {
 			return reconcile.Page{}, err
 		}

@@ -32,7 +32,11 @@ func (r *Resolver) adaptAdditionLimit(e *exchange, replyLength int) {
 
 // reduceAdditionLimit takes an exchange that ends without a reply.
 func (r *Resolver) reduceAdditionLimit(e *exchange) {
-	if getRefusal(e.cause) == nil && (e.pageLength > 0 || len(e.added) > minAddedNames) {
+	if getRefusal(e.cause) != nil {
+		return
+	}
+	r.hasFillTimedOut = r.hasFillTimedOut || e.base.fill != nil
+	if e.pageLength > 0 || len(e.added) > minAddedNames {
 		r.additionLimit = minAdditionLimit
 	}
 }

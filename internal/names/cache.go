@@ -55,7 +55,7 @@ func (r *Resolver) planTransition(t transition) *transition {
 		t.updatePartialSelectors()
 	}
 	if t.mirror {
-		t.request.Add, t.request.Remove, t.request.Mirror = nil, nil, makeMirrorRequest(base.getMirrorBase())
+		r.planMirrorRequest(&t)
 	}
 	if t.selectionID = t.request.HeldID; len(t.request.Add)+len(t.request.Remove) > 0 {
 		t.selectionID = r.random.Uint64()

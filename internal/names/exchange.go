@@ -260,13 +260,13 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	winner.finish(nil)
 	r.recordWinner(e, winner)
 	r.lastLatency, r.maxRelayHedgeInterval = now-winner.startedAt, boundRelayHedgeInterval(e.base, verified.view)
+	r.adaptAdditionLimit(e, verified.replyLength)
 	if verified.view.fill != nil {
 		r.continueFill(verified)
 		return
 	}
 	r.mustReduce = e.isLinkTooSlow(verified, r.lastLatency)
 	r.mustRestart, r.hasSyncFailed = r.mustRestart && e.nonce == nil, false
-	r.adaptAdditionLimit(e, verified.replyLength)
 	if e.pageLength > 0 { // It stays within the server's limit on bytes a second.
 		r.nextSyncAt = max(r.nextSyncAt, e.startedAt+2*byteCost*time.Duration(verified.replyLength))
 	}

@@ -58,11 +58,14 @@ type syncExtension struct {
 	Mirror *MirrorRequest
 	// HeldOffsets belong to the held selection.
 	HeldOffsets delta.Offsets
+	// MirrorPageLength is the PageLength of a delta.Mirror. It is 0 before protocol.PagedRepliesVersion.
+	MirrorPageLength uint32
 }
 
 func codeSyncExtension(c *wire.Codec, e *syncExtension) {
 	wire.Optional(c, &e.Mirror)
 	e.HeldOffsets.Wire(c)
+	wire.Extension(c, &e.MirrorPageLength, wire.Uint32)
 }
 
 // Wire implements the canonical encoding.

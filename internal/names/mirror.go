@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names/delta"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/trie"
 	"github.com/lomafreight/septet/schema"
 )
@@ -103,7 +104,7 @@ func (s *Server) appendMirrorUpdate(output []byte, pending *pendingSync) ([]byte
 		update.Steps = append(update.Steps, next)
 	}
 	if pending.Mirror.NeedsPage {
-		update.Page = delta.ProvePage(pending.next.Trie, (*trie.Key)(pending.Mirror.LastKey))
+		update.Page = delta.ProvePage(pending.next.Trie, (*trie.Key)(pending.Mirror.LastKey), int(pending.MirrorPageLength))
 	}
 	output, err := wire.TryAppend(output, &update)
 	if err != nil || len(output) > MaxDeltaLength {
@@ -129,6 +130,18 @@ func (v *view) getMirrorBase() *delta.Mirror {
 		return v.fill.mirror
 	}
 	return v.mirror
+}
+
+// planMirrorRequest asks for short pages only after a fill has timed out, since they let a liar slow it further.
+func (r *Resolver) planMirrorRequest(t *transition) {
+	t.request.Add, t.request.Remove, t.request.Mirror = nil, nil, makeMirrorRequest(t.base.getMirrorBase())
+	if !t.request.Mirror.NeedsPage || !r.hasFillTimedOut || r.config.GetHead == nil {
+		return
+	}
+	if head := r.config.GetHead(); head != nil && head.Seal.StateVersion >= protocol.PagedRepliesVersion {
+		t.pageLength = r.additionLimit.pageLength.Get()
+		t.request.MirrorPageLength = uint32(t.pageLength)
+	}
 }
 
 // isFilling reports whether a mirror has a page and needs another.
@@ -165,7 +178,9 @@ func (t *transition) applyMirrorUpdate(encoded []byte, u *update) error {
 			u.history.versions = append(u.history.versions, version{size: received.Steps[len(u.history.versions)].Size, nameTrie: nameTrie})
 		}
 	}
-	mirror, err := t.base.getMirrorBase().Apply(changes, received.Page, u.view.head.Seal.NameRoot, onStep)
+	base := *t.base.getMirrorBase()
+	base.PageLength = int(t.request.MirrorPageLength)
+	mirror, err := base.Apply(changes, received.Page, u.view.head.Seal.NameRoot, onStep)
 	switch {
 	case err != nil:
 	case mirror.IsComplete:

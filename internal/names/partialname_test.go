@@ -12,6 +12,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/names/delta"
+	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/state/nametrie"
 	"github.com/lomafreight/septet/internal/testing/namestest"
 	"github.com/lomafreight/septet/internal/testing/testutil"
@@ -137,6 +138,21 @@ func TestResolverWithALongCacheSyncsAgainAfterAPause(t *testing.T) {
 			requireAnswers(20 * time.Second)
 		})
 	}
+}
+
+func TestMirrorFillsOverASlowLink(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, names.ResolverConfig{})
+	f.Log.StateVersion = protocol.PagedRepliesVersion
+	f.Commit(slices.Concat(namestest.MakeServices(2000, 20), makeLongEndpoints("large", 8000))...)
+	f.startChurn()
+	f.resolver, f.client = f.NewResolver(names.ResolverConfig{Mirror: true, GetHead: func() *schema.Head { return f.Log.Head }})
+	f.client.LinkRate = slowLinkRate
+	if !f.clock.RunUntil(time.Minute, func() bool { return f.resolver.Status().TTL > 0 }) {
+		t.Fatalf("the mirror has the status %+v after %d received bytes", f.resolver.Status(), f.client.ReplyLength)
+	}
+	t.Logf("the mirror is complete after %v and %d bytes", f.clock.Now(), f.client.ReplyLength)
+	f.requireCurrent("large")
 }
 
 func TestLiarThatDefersEveryNameDelaysItByOneSync(t *testing.T) {

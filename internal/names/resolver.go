@@ -66,6 +66,8 @@ type ResolverConfig struct {
 	// MayBeDropped reports whether a known admin recovery may have dropped a head. If it is nil, stale answers
 	// come from no head that precedes the latest epoch.
 	MayBeDropped func(*schema.Head) bool
+	// GetHead, if not nil, returns the host's latest verified head, or nil. A mirror needs its state version to fill over a slow link.
+	GetHead func() *schema.Head
 }
 
 // A Resolver is the client's side of the name service. Lookup, Revalidate and Status may be called
@@ -106,6 +108,8 @@ type Resolver struct {
 	mustReduce bool
 	// mustRestart is set if the last sync exceeded a reply without any addition, and hasSyncFailed if it failed at all.
 	mustRestart, hasSyncFailed bool
+	// hasFillTimedOut is set once no server has supplied a page of the mirror in time.
+	hasFillTimedOut bool
 	// Until samplesFirstUntil, each query with All is a partial name first.
 	samplesFirstUntil time.Duration
 	additionLimit     additionLimit

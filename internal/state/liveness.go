@@ -118,7 +118,7 @@ func (v *View) ListIncarnationChanges(previous *View) (changes []IncarnationChan
 
 // ProveRegistrations returns the input of registry.CheckPage for the StateRoot of the View's seal.
 func (v *View) ProveRegistrations(hostKey schema.PublicKey, process string, first schema.Hash) ([]byte, error) {
-	return registry.ProvePage(v.records, hostKey, process, first)
+	return registry.ProvePage(v.records, hostKey, process, first, v.Seal().StateVersion >= 5)
 }
 
 // CountDownHosts returns the number of hosts that are marked down.

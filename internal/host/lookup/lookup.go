@@ -81,7 +81,7 @@ func (s *Service) ensureResolver() (*names.Resolver, error) {
 	}
 	config, store := s.config.Resolver, s.config.Trust
 	config.Scheduler, config.Cluster = s.env.Scheduler, s.config.Peers.NewSyncCluster()
-	config.MayBeDropped = store.IsHeadDropped
+	config.MayBeDropped, config.GetHead = store.IsHeadDropped, store.GetHead
 	resolver, err := names.NewResolver(config)
 	if err != nil {
 		return nil, err

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// PageSize is the number of leaves in every page but the last. They take about 700 kB.
+	// PageSize is the number of leaves in every page but the last, unless the mirror limits its length. They take about 700 kB without labels.
 	PageSize = 1 << 15
+	// A page grows by pageStepSize leaves at a time, which divides PageSize.
+	pageStepSize = 64
 	// MaxChanges bounds the changes of one update of a Mirror, and so the work that a forged one can cause.
 	MaxChanges = 1 << 19
 
@@ -27,6 +29,8 @@ type Mirror struct {
 	IsComplete bool
 	// Sample is that of VisitValues.
 	Sample Sample
+	// PageLength, unless 0, is the length of the values from which the next page may end before PageSize.
+	PageLength int
 }
 
 // GetLastKey returns the highest key in the Mirror, or nil if it is empty.
@@ -115,7 +119,7 @@ func ListChanges(base, next trie.Trie) Changes {
 	return w.Changes
 }
 
-// A Page holds the PageSize leaves that follow some key, or all that do.
+// A Page holds the leaves that follow some key, up to PageSize.
 type Page struct {
 	Leaves Changes
 	// Rest holds the subtrees that follow the last leaf, from the root down.
@@ -141,15 +145,19 @@ func (p *Page) Wire(c *wire.Codec) {
 	wire.List(c, &p.Rest, trie.KeyBits)
 }
 
-// ProvePage returns the Page of names that follows the key after, or the first if that is nil.
-func ProvePage(names trie.Trie, after *trie.Key) *Page {
+// ProvePage returns the Page of names that follows the key after, or the first if that is nil. PageLength is that of the Mirror.
+func ProvePage(names trie.Trie, after *trie.Key, pageLength int) *Page {
 	var w changeWriter
 	n, start := names.RootNode(), 0
 	if after != nil && !n.IsZero() {
 		start = countKeysUpTo(n, after)
 	}
-	end := min(start+PageSize, names.Len())
-	visitWindow(n, window{int32(start), int32(end - start)}, w.setLeaf)
+	end := start
+	for end < min(start+PageSize, names.Len()) && (pageLength == 0 || len(w.Values) < pageLength) {
+		count := min(pageStepSize, names.Len()-end)
+		visitWindow(n, window{int32(end), int32(count)}, w.setLeaf)
+		end += count
+	}
 	page := &Page{Leaves: w.Changes}
 	for rank := end - 1; rank >= 0 && !n.IsLeaf(); {
 		if left, right := n.Child(0), n.Child(1); rank < left.LeafCount() {
@@ -207,7 +215,7 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	case m.IsComplete != (page == nil):
 		return nil, errors.New("update has a page although the mirror is complete, or none although it is not")
 	case page == nil:
-	case page.Leaves.Count() > PageSize || len(page.Rest) > 0 && page.Leaves.SetCount < PageSize:
+	case page.Leaves.Count() > PageSize || len(page.Rest) > 0 && page.Leaves.SetCount < PageSize && (m.PageLength == 0 || len(page.Leaves.Values) < m.PageLength):
 		return nil, fmt.Errorf("page has %d leaves, expected %d unless it is the last", page.Leaves.Count(), PageSize)
 	default:
 		if err := editor.applyChanges(&page.Leaves, nil); err != nil {
@@ -219,8 +227,8 @@ func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep fu
 	if actual := next.computeRoot(rest); actual != root {
 		return nil, fmt.Errorf("update of a mirror gives root %s, expected %s", actual, root)
 	}
-	if !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < PageSize {
-		return nil, fmt.Errorf("page adds fewer than %d keys after %x", PageSize, *last)
+	if !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < int(page.Leaves.SetCount) {
+		return nil, fmt.Errorf("page adds fewer than its %d keys after %x", page.Leaves.SetCount, *last)
 	}
 	if !hasNetCost(m.Trie, next.Trie, editor.supersededCost-maxExcessCost) {
 		return m.Apply(steps, page, root, nil) // One commit copies no leaf that the steps have restored.

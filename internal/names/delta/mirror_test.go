@@ -46,7 +46,7 @@ func TestMirrorFillsWhileNamesChange(t *testing.T) {
 			}
 			var page *Page
 			if !mirror.IsComplete {
-				page, pageCount, expected = ProvePage(names, mirror.GetLastKey()), pageCount+1, nil
+				page, pageCount, expected = ProvePage(names, mirror.GetLastKey(), 0), pageCount+1, nil
 			}
 			var err error
 			mirror, err = mirror.Apply(steps, page, names.Root(), func(step trie.Trie) { actual = append(actual, step.Root()) })
@@ -64,7 +64,7 @@ func TestMirrorSelectsAsAPartialDoes(t *testing.T) {
 	random, m := rand.New(rand.NewPCG(1, 3)), &model{values: map[trie.Key][]byte{}}
 	for step := range 300 {
 		m.editRandomly(random, 3)
-		if sample := testSamples[step%3]; !m.checkSelector(t, &Mirror{m.Trie, true, sample}, sample, generateSelector(random)) {
+		if sample := testSamples[step%3]; !m.checkSelector(t, &Mirror{Trie: m.Trie, IsComplete: true, Sample: sample}, sample, generateSelector(random)) {
 			t.Fatal("a complete mirror does not prove a selector")
 		}
 	}
@@ -75,13 +75,13 @@ func TestMirrorRejectsWrongUpdates(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	base := changeNames(random, trie.Trie{}, 8*PageSize, 4*PageSize)
 	next := changeNames(random, base, 8*PageSize, 100)
-	partial, err := new(Mirror).Apply(nil, ProvePage(base, nil), base.Root(), nil)
+	partial, err := new(Mirror).Apply(nil, ProvePage(base, nil, 0), base.Root(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	steps, last := []*Changes{new(ListChanges(base, next))}, partial.GetLastKey()
 	editPage := func(edit func(*Page)) *Page {
-		page := ProvePage(next, last)
+		page := ProvePage(next, last, 0)
 		edit(page)
 		return page
 	}
@@ -89,9 +89,9 @@ func TestMirrorRejectsWrongUpdates(t *testing.T) {
 	laterKey[0]++
 	for name, page := range map[string]*Page{
 		"no page":                  nil,
-		"a page that skips leaves": ProvePage(next, &laterKey),
-		"the first page again":     ProvePage(next, nil),
-		"a page of the base":       ProvePage(base, last),
+		"a page that skips leaves": ProvePage(next, &laterKey, 0),
+		"the first page again":     ProvePage(next, nil, 0),
+		"a page of the base":       ProvePage(base, last, 0),
 		"a false end":              editPage(func(p *Page) { p.Rest = nil }),
 		"a wrong count":            editPage(func(p *Page) { p.Rest[0].leafCount++ }),
 		"a truncated page":         editPage(func(p *Page) { p.Leaves.Values = p.Leaves.Values[:1000] }),
@@ -100,17 +100,17 @@ func TestMirrorRejectsWrongUpdates(t *testing.T) {
 			t.Errorf("an update with %s is accepted", name)
 		}
 	}
-	if _, err := partial.Apply(nil, ProvePage(next, last), next.Root(), nil); err == nil {
+	if _, err := partial.Apply(nil, ProvePage(next, last, 0), next.Root(), nil); err == nil {
 		t.Error("an update without the changes of the held leaves is accepted")
 	}
-	if _, err := partial.Apply(steps, ProvePage(next, last), next.Root(), nil); err != nil {
+	if _, err := partial.Apply(steps, ProvePage(next, last, 0), next.Root(), nil); err != nil {
 		t.Errorf("the genuine update gives %v", err)
 	}
 }
 
 func FuzzMirrorUpdate(f *testing.F) {
 	names := changeNames(rand.New(rand.NewPCG(1, 4)), trie.Trie{}, 20, 20)
-	f.Add(wire.Marshal(ProvePage(names, nil)))
+	f.Add(wire.Marshal(ProvePage(names, nil, 0)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var page Page
 		if wire.Unmarshal(encoded, &page) != nil {

@@ -67,3 +67,10 @@ func (h *revocationHistory) isRecent(index int64) bool {
 	defer h.mutex.Unlock()
 	return slices.ContainsFunc(h.lists[max(0, len(h.lists)-maxRecentLists):], func(list executedList) bool { return list.publicationIndex == index })
 }
+
+// contains reports whether any list has the CRL number index.
+func (h *revocationHistory) contains(index int64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(h.lists, func(list executedList) bool { return list.publicationIndex == index })
+}

@@ -237,6 +237,7 @@ func (r *RevocationCache) finishSigning(signed *ledger.SignedPublication, served
 		return
 	}
 	r.latest, r.served, r.isRestored = signed, served, false
+	r.rsa.recordServedIndex(signed.Index)
 	r.Refresh()
 	r.Scheduler.After(min(signingDelayPerByte*time.Duration(len(served.Lists)*len(served.Lists[0])), maxSigningDelay), func() {
 		allowNext()

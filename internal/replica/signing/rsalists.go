@@ -2,6 +2,7 @@ package signing
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/sched"
@@ -19,6 +20,8 @@ type rsaLists struct {
 	// signatures outlasts each recent publication, so no caller can have one signed twice.
 	signatures  map[rsaissuer.Target][]byte
 	waiterCount int
+	// servedIndexes has the numbers of the last maxRecentLists served publications.
+	servedIndexes []int64
 	// latest has the last signed CRL of each root, and isSigning the roots whose next is being signed.
 	latest    map[schema.RSARootID]signedRSAList
 	isSigning map[schema.RSARootID]bool
@@ -28,6 +31,16 @@ type signedRSAList struct {
 	// index is the CRL number.
 	index int64
 	der   []byte
+}
+
+func (l *rsaLists) recordServedIndex(index int64) {
+	l.servedIndexes = append(slices.Delete(l.servedIndexes, 0, max(0, len(l.servedIndexes)+1-maxRecentLists)), index)
+}
+
+// isRSAListOffered reports whether a call may have the CRL with the number index signed. During a stream of revocations, a long
+// list is no longer among the last executed ones when it reaches a host, but it is among those that its replica has served.
+func (r *RevocationCache) isRSAListOffered(index int64) bool {
+	return r.Signer.history.isRecent(index) || slices.Contains(r.rsa.servedIndexes, index) && r.Signer.history.contains(index)
 }
 
 // findRSAList is FindList for the RSA roots.
@@ -49,7 +62,7 @@ func (r *RevocationCache) findRSAList(name string) ([]byte, error) {
 func (r *RevocationCache) ServeRSASignature(call *protocol.GetRSASignature, reply func(protocol.Message)) *schema.Refusal {
 	target := rsaissuer.Target{Root: call.Root, Index: call.ListIndex}
 	switch {
-	case !r.IsResumed() || call.ListIndex >= r.Committer.GetView().LogSize() || !r.Signer.history.isRecent(call.ListIndex):
+	case !r.IsResumed() || call.ListIndex >= r.Committer.GetView().LogSize() || !r.isRSAListOffered(call.ListIndex):
 		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s has no recent revocation list with index %d", r.Name, call.ListIndex)
 	case r.IsStopped() && r.rsa.signatures[target] == nil:
 		return protocol.RefuseFor(time.Second, schema.Unavailable, "%s is read-only, and has no RSA signature of the revocation list with index %d", r.Name, call.ListIndex)
@@ -74,7 +87,7 @@ func (r *RevocationCache) signRSAList(target rsaissuer.Target, done func([]byte,
 	}
 	r.Signer.SignRSA(target, target.Index >= r.served.GetIndex(), func(signature []byte, err error) {
 		if err == nil && r.rsa.signatures[target] == nil {
-			maps.DeleteFunc(r.rsa.signatures, func(cached rsaissuer.Target, _ []byte) bool { return !r.Signer.history.isRecent(cached.Index) })
+			maps.DeleteFunc(r.rsa.signatures, func(cached rsaissuer.Target, _ []byte) bool { return !r.isRSAListOffered(cached.Index) })
 			r.rsa.signatures[target] = signature
 		}
 		done(signature, err)
@@ -87,7 +100,7 @@ func (r *RevocationCache) signLatestRSALists() {
 	maps.DeleteFunc(r.rsa.latest, func(root schema.RSARootID, _ signedRSAList) bool { return view.FindRSAKey(root) == nil })
 	for _, key := range view.ListRSAKeys() {
 		root := key.Issuer.Root
-		if latest == nil || !key.SignsRevocationLists() || r.rsa.isSigning[root] || r.rsa.latest[root].index == latest.Index || !r.Signer.history.isRecent(latest.Index) || !r.HasQuorum() {
+		if latest == nil || !key.SignsRevocationLists() || r.rsa.isSigning[root] || r.rsa.latest[root].index == latest.Index || !r.isRSAListOffered(latest.Index) || !r.HasQuorum() {
 			continue
 		}
 		r.rsa.isSigning[root] = true

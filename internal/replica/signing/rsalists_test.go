@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/rsaissuer"
+	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/net/publication"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/envtest"
 	"github.com/lomafreight/septet/schema"
 )
@@ -43,6 +46,20 @@ func TestCallersCauseSignaturesOnlyOfRecentLists(t *testing.T) {
 	replica.Clock.RunFor(time.Millisecond)
 	if count := len(replica.Peers.Sent) / len(replica.Peers.List()); count > rsaissuer.MaxBacklog {
 		t.Errorf("the calls have started %d signatures, expected at most %d", count, rsaissuer.MaxBacklog)
+	}
+}
+
+// A stream of revocations replaces a list 30 times a second, and a long one takes seconds to reach a host.
+func TestServedListGetsItsRSASignatureAfterManyLaterOnes(t *testing.T) {
+	cache, _, calls := newRSAListCache(t, 5*maxRecentLists)
+	cache.HasQuorum = func() bool { return false }
+	signed := &ledger.SignedPublication{Publication: state.Publication{Index: calls[0].ListIndex}}
+	cache.finishSigning(signed, publication.New(nil, &schema.Receipt{Index: signed.Index}, [][]byte{nil}, nil), nil)
+	if refusal := cache.ServeRSASignature(calls[0], func(protocol.Message) {}); refusal != nil {
+		t.Errorf("the call for the served list has the refusal %v", refusal)
+	}
+	if cache.ServeRSASignature(calls[1], func(protocol.Message) {}) == nil {
+		t.Error("the call for an old list that was never served has no refusal")
 	}
 }
 

@@ -10,8 +10,11 @@ import (
 	"github.com/lomafreight/septet/schema"
 )
 
-// PageSize is the number of registrations in every page but the last, so a liar cannot prolong a listing.
-const PageSize = 512
+// Every page but the last has PageSize registrations, or values of at least pageLength bytes. So a liar cannot prolong a listing.
+const (
+	PageSize   = 512
+	pageLength = 128 << 10
+)
 
 // maxProofLength admits PageSize registrations with the longest options.
 const maxProofLength = 6 << 20
@@ -59,7 +62,8 @@ func makeLastRegistrationKey(index uint32) trie.Key {
 }
 
 // ProvePage returns the encoded page at first of process on the host with hostKey. Records is the state trie.
-func ProvePage(records trie.Trie, hostKey schema.PublicKey, process string, first schema.Hash) ([]byte, error) {
+// Programs before state version 5 accept no page that ends at pageLength, and so need isLengthLimited unset.
+func ProvePage(records trie.Trie, hostKey schema.PublicKey, process string, first schema.Hash, isLengthLimited bool) ([]byte, error) {
 	var proof pageProof
 	processKey := MakeProcessKey(hostKey, process)
 	if value, found := records.Get(processKey); found {
@@ -68,9 +72,10 @@ func ProvePage(records trie.Trie, hostKey schema.PublicKey, process string, firs
 			return nil, err
 		}
 		proof.index, proof.last = reference.Index, makeLastRegistrationKey(reference.Index)
-		count := 0
-		for key := range records.Subtree(GetRegistrationPrefix(proof.index)).From(MakeRegistrationKey(proof.index, first)) {
-			if count++; count == PageSize {
+		count, length := 0, 0
+		for key, value := range records.Subtree(GetRegistrationPrefix(proof.index)).From(MakeRegistrationKey(proof.index, first)) {
+			count, length = count+1, length+len(value)
+			if count == PageSize || isLengthLimited && length >= pageLength {
 				proof.last = key
 				break
 			}
@@ -111,6 +116,7 @@ func CheckPage(stateRoot schema.Hash, hostKey schema.PublicKey, process string, 
 }
 
 func (p *Page) decodeRegistrations(partial trie.Partial, proof *pageProof, first schema.Hash) error {
+	length := 0
 	for _, prefix := range proof.selectRegistrations(first) {
 		leaves, _ := partial.Select(prefix)
 		for _, value := range leaves.All() {
@@ -119,13 +125,14 @@ func (p *Page) decodeRegistrations(partial trie.Partial, proof *pageProof, first
 				return err
 			}
 			p.Registrations = append(p.Registrations, registration)
+			length += len(value)
 		}
 	}
 	if proof.last == makeLastRegistrationKey(proof.index) {
 		return nil
 	}
-	if len(p.Registrations) != PageSize {
-		return fmt.Errorf("page has %d registrations and is not the last, expected %d", len(p.Registrations), PageSize)
+	if len(p.Registrations) > PageSize || len(p.Registrations) < PageSize && length < pageLength {
+		return fmt.Errorf("page has %d registrations of %d bytes and is not the last, expected %d or %d bytes", len(p.Registrations), length, PageSize, pageLength)
 	}
 	next, _ := trie.GetNextKey(proof.last)
 	p.Next = (*schema.Hash)(&next)

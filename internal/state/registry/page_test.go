@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -30,7 +31,7 @@ func buildRecords(counts ...int) trie.Trie {
 }
 
 func provePage(t testing.TB, records trie.Trie, process string, first schema.Hash) []byte {
-	encoded, err := ProvePage(records, hostKey, process, first)
+	encoded, err := ProvePage(records, hostKey, process, first, true)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,6 +59,28 @@ func TestPagesListExactlyTheRegistrationsOfOneProcess(t *testing.T) {
 		if len(names) != count {
 			t.Errorf("process %s lists %d registrations, expected %d", process, len(names), count)
 		}
+	}
+}
+
+func TestPagesOfLongRegistrationsAreShort(t *testing.T) {
+	editor := buildRecords(0).Edit()
+	options := new(schema.EndpointOptions)
+	options.Labels.Metadata = map[string]string{"key": strings.Repeat("v", 500)}
+	for number := range PageSize {
+		name := schema.InstanceName{Service: "p0", Instance: fmt.Sprint(number)}
+		editor.Set(MakeRegistrationKey(0, sha256.Sum256([]byte(name.String()))), wire.Marshal(&Registration{Name: name, Address: "10.0.0.1:443", Options: options}))
+	}
+	records, count := editor.Commit(), 0
+	for first := new(schema.Hash); first != nil; {
+		encoded := provePage(t, records, "p0", *first)
+		page, err := CheckPage(records.Root(), hostKey, "p0", *first, encoded)
+		if err != nil || len(encoded) > pageLength*5/4 {
+			t.Fatalf("page has %d bytes and the error %v", len(encoded), err)
+		}
+		first, count = page.Next, count+len(page.Registrations)
+	}
+	if count != PageSize {
+		t.Errorf("pages have %d registrations, expected %d", count, PageSize)
 	}
 }
 

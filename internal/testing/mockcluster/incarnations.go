@@ -75,7 +75,7 @@ func (c *Cluster) updateRegistration(operation schema.Operation) {
 }
 
 func (c *Cluster) proveRegistrations(call *protocol.GetRegistrations) protocol.Message {
-	page, err := registry.ProvePage(c.records, call.HostKey, call.Process, call.First)
+	page, err := registry.ProvePage(c.records, call.HostKey, call.Process, call.First, true)
 	if err != nil {
 		return Refuse(schema.Unavailable, err.Error())
 	}
