@@ -28,8 +28,8 @@ No logged batch of state version 4 may replay differently, so that version keeps
 | Sweep from one layout to the next | A reversal must wait for the sweep, which first empties the service. |
 | **A bound in the order of keys** | It moves either way, and only a name in transition has a record. The raise converts nothing. |
 
-"Large" still follows the true number of members, so the local sections agree with the members under every head. The index keeps the keys of
-withdrawn endpoints sorted, apart from the live ones, so a step reads only what it moves. A name always has a member if it has an endpoint that is down.
+"Large" still follows the true number of members, so the local sections agree with the members under every head. The index records each endpoint's status, and sorts a
+name's keys by it at the first need, so a step reads only the records that it moves. I first kept all names sorted, which added half to the serial time of a region's loss. A name always has a member if it has an endpoint that is down.
 
 **Cost.** Dead members leave after the first live endpoint has arrived, at about 1,300 plain endpoints or 48 with 64 tags in a batch. Until the last has left, the name keeps the leaf that
 says that its members are down, so Consul's API shows the live ones as critical too. The other choice shows dead ones as passing. In the other direction, a tag can lack members for those batches.
@@ -47,6 +47,7 @@ Charging its true length would refuse an honest host for minutes after one regis
 | A revocation | reads each lease, and lists each certificate | The CRL must be complete in that batch. The records expire together, too. |
 | A batch with a revocation | hashes the CRL | It is one signed structure. |
 | A request that changes a layout | up to 48 endpoints | Many removals in one batch can each do that, in as many services of exactly that size. The bucket bounds repetition. |
+| The first change of a large name's layout | sorts its keys, in memory | The result is kept while the name has a withdrawn endpoint. |
 | Stale timers of renewed leases | one read each, in the batch whose age passes them | A restored replica lacks them, so no rule can count them. They fall due at the rate at which they were issued. |
 | The raise to version 5 | a pass over the services' counts, and a leaf for each one without a live endpoint | It happens once. |
 | A root rotation, the loss of a relay grant, the expiry of a host's tombstone | a scan of the groups, the relays or the tokens | Only operators create those. |

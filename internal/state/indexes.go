@@ -23,7 +23,7 @@ type indexes struct {
 	minRequestExpiry int64
 	// supersedingEnd exceeds the index of every entry that checkNotCancelled can find. It is 0 until its first use.
 	supersedingEnd int64
-	// owned has the keys of the instances of each host.
+	// owned has the keys of the instances of each host, all with statusUp.
 	owned     map[nameDigest]keyList
 	ownedKeys keyStore
 	// revokedLeases caches, by revoked host, a sorted superset of its remaining keys.
@@ -49,7 +49,7 @@ type ownershipChange struct {
 func newIndexes() *indexes {
 	return &indexes{
 		owned: map[nameDigest]keyList{}, revokedLeases: map[string][]trie.Key{}, recordCache: newRecordCache(),
-		services: serviceIndex{byDigest: map[nameDigest]indexedService{}, withdrawn: map[nameDigest]*withdrawnKeys{}},
+		services: serviceIndex{byDigest: map[nameDigest]indexedService{}, sorted: map[nameDigest]*sortedKeys{}},
 	}
 }
 
@@ -112,7 +112,11 @@ func (x *indexes) removeOwnership(host string, instance trie.Key) {
 func (x *indexes) changeOwnership(change ownershipChange) {
 	digest := hashName(change.host)
 	list := x.owned[digest]
-	if x.ownedKeys.update(&list, &change.instance, change.isRemoval); list.head == 0 {
+	previous, next := statusAbsent, statusUp
+	if change.isRemoval {
+		previous, next = next, previous
+	}
+	if x.ownedKeys.update(&list, &change.instance, previous, next); list.head == 0 {
 		delete(x.owned, digest)
 	} else {
 		x.owned[digest] = list

@@ -15,18 +15,24 @@ func TestKeyListsMatchSetsAndReuseTheirElements(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var store keyStore
 	var lists [3]keyList
-	models := [len(lists)]map[trie.Key]bool{{}, {}, {}}
+	models := [len(lists)]map[trie.Key]endpointStatus{{}, {}, {}}
 	for step := range 100_000 {
 		index := random.IntN(len(lists))
 		key := kindInstance.orderedKey(random.Int64N([]int64{2, 20, keyCount}[index]))
-		store.update(&lists[index], &key, models[index][key])
-		if models[index][key] = !models[index][key]; !models[index][key] {
+		previous, found := models[index][key]
+		next := endpointStatus(random.IntN(int(statusCount)))
+		if models[index][key] = next; !found {
+			previous = statusAbsent
+		} else if next == previous || random.IntN(4) > 0 {
+			next = statusAbsent
 			delete(models[index], key)
 		}
+		store.update(&lists[index], &key, previous, next)
 		if index == 2 && step%100 != 0 {
 			continue
 		}
 		keys, expected := store.listKeys(lists[index]), slices.SortedFunc(maps.Keys(models[index]), compareKeys)
+		slices.SortStableFunc(expected, func(a, b trie.Key) int { return int(models[index][a]) - int(models[index][b]) })
 		if !slices.Equal(keys, expected) || (lists[index].head == 0) != (len(expected) == 0) {
 			t.Fatalf("step %d: list %+v has keys %x, expected %x", step, lists[index], keys, expected)
 		}

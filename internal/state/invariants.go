@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -250,11 +251,14 @@ func (c *invariantChecker) checkIndexes(actual *indexes) {
 		first, _ := loadRecord[instance](c.view.records, keys[0])
 		c.require(slices.Equal(actual.ownedKeys.listKeys(actual.owned[digest]), keys), "the indexed instances of host %s differ from its leases", first.Host)
 	}
-	c.require(len(actual.services.byDigest) == len(c.indexes.services.byDigest) && len(actual.services.withdrawn) == len(c.indexes.services.withdrawn),
-		"the service index has other services than the instances")
-	for digest, service := range c.indexes.services.byDigest {
-		c.require(actual.services.byDigest[digest].counts == service.counts && slices.Equal(actual.services.listKeys(digest), c.indexes.services.listKeys(digest)),
-			"the service index differs from the instances")
+	isSameService := func(a, b indexedService) bool {
+		return a.counts == b.counts && slices.Equal(actual.services.keys.listKeys(a.keys), c.indexes.services.keys.listKeys(b.keys))
+	}
+	c.require(maps.EqualFunc(actual.services.byDigest, c.indexes.services.byDigest, isSameService), "the service index differs from the instances")
+	for digest, sorted := range actual.services.sorted {
+		for status, expected := range actual.services.keys.listByStatus(actual.services.byDigest[digest].keys) {
+			c.require(slices.Equal(slices.Concat(sorted[status]...), expected), "the sorted keys of status %d differ from the service index", status)
+		}
 	}
 	expectedCount := c.indexes.services.endpointCount
 	c.require(actual.services.endpointCount == expectedCount && c.view.endpointCount == expectedCount,

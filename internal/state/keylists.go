@@ -7,20 +7,40 @@ import (
 	"github.com/lomafreight/septet/internal/state/trie"
 )
 
-// A keyList is a set of instance keys in a keyStore, as the list of its additions and removals, latest first. So a
+// A keyList maps instance keys to statuses in a keyStore, as the list of its changes, latest first. So a
 // change reads no element, and writes one beside that of the last change to any list. The zero keyList is empty.
 type keyList struct {
 	// head is the number of the first element, or 0.
 	head uint32
-	// keyCount is the size of the set, and removalCount the number of its removals in the list.
-	keyCount, removalCount int32
+	// keyCount is the size of the map, and staleCount the number of further elements in the list.
+	keyCount, staleCount int32
 }
 
+// statusAbsent is the status of a key that a list lacks.
+const statusAbsent = statusCount
+
+// A keyElement whose flags have replacementFlag hides the next one with its key.
+const replacementFlag = 1 << 7
+
 type keyElement struct {
-	isRemoval bool
+	// flags has the status in its other bits.
+	flags uint8
 	// suffix is the key without its kind.
 	suffix keySuffix
 	next   uint32
+}
+
+func (e *keyElement) getStatus() endpointStatus { return endpointStatus(e.flags &^ replacementFlag) }
+
+// isCurrent must be called for the elements of a list in their order. Hidden has the keys whose next element is replaced.
+func (e *keyElement) isCurrent(hidden map[keySuffix]bool) bool {
+	isHidden := hidden[e.suffix]
+	if e.flags&replacementFlag != 0 {
+		hidden[e.suffix] = true
+	} else if isHidden {
+		delete(hidden, e.suffix)
+	}
+	return !isHidden && e.getStatus() != statusAbsent
 }
 
 type keySuffix [len(trie.Key{}) - 1]byte
@@ -34,57 +54,65 @@ type keyStore struct {
 
 func (s *keyStore) getElement(number uint32) *keyElement { return s.elements.at(int(number) - 1) }
 
-// update adds to list a key that it lacks, or removes one that it has.
-func (s *keyStore) update(list *keyList, key *trie.Key, isRemoval bool) {
+// update changes the status of key in list from previous to next, which differ.
+func (s *keyStore) update(list *keyList, key *trie.Key, previous, next endpointStatus) {
 	number := s.free
 	if number == 0 {
 		number = uint32(s.elements.grow()) + 1
 	}
 	element := s.getElement(number)
 	s.free = element.next
-	*element, list.head = keyElement{isRemoval, keySuffix(key[1:]), list.head}, number
-	if !isRemoval {
+	*element, list.head = keyElement{uint8(next), keySuffix(key[1:]), list.head}, number
+	if previous == statusAbsent {
 		list.keyCount++
 		return
 	}
-	list.keyCount--
-	if list.removalCount++; list.removalCount > list.keyCount/4 {
+	element.flags |= replacementFlag
+	list.staleCount++
+	if next == statusAbsent {
+		list.keyCount--
+		list.staleCount++
+	}
+	if list.staleCount > list.keyCount/2 {
 		s.compact(list)
 	}
 }
 
-// compact frees each removal and the addition that it undoes.
+// compact frees the stale elements.
 func (s *keyStore) compact(list *keyList) {
-	removed := map[keySuffix]bool{}
-	for link := &list.head; *link != 0 && (list.removalCount > 0 || len(removed) > 0); {
-		switch element := s.getElement(*link); {
-		case element.isRemoval:
-			removed[element.suffix] = true
-			list.removalCount--
-			*link, element.next, s.free = element.next, s.free, *link
-		case removed[element.suffix]:
-			delete(removed, element.suffix)
-			*link, element.next, s.free = element.next, s.free, *link
-		default:
+	hidden := map[keySuffix]bool{}
+	for link := &list.head; list.staleCount > 0; {
+		if element := s.getElement(*link); element.isCurrent(hidden) {
+			element.flags &^= replacementFlag
 			link = &element.next
+		} else {
+			list.staleCount--
+			*link, element.next, s.free = element.next, s.free, *link
 		}
 	}
 }
 
-// listKeys returns the set in order.
-func (s *keyStore) listKeys(list keyList) (keys []trie.Key) {
-	removed := map[keySuffix]bool{}
+// listByStatus returns the keys of each status in order.
+func (s *keyStore) listByStatus(list keyList) (keys [statusCount][]trie.Key) {
+	hidden := map[keySuffix]bool{}
 	for number := list.head; number != 0; {
 		element := s.getElement(number)
-		if number = element.next; element.isRemoval {
-			removed[element.suffix] = true
-		} else if !removed[element.suffix] {
-			keys = append(keys, trie.Key{byte(kindInstance)})
-			copy(keys[len(keys)-1][1:], element.suffix[:])
+		if number = element.next; element.isCurrent(hidden) {
+			key := trie.Key{byte(kindInstance)}
+			copy(key[1:], element.suffix[:])
+			keys[element.getStatus()] = append(keys[element.getStatus()], key)
 		}
 	}
-	slices.SortFunc(keys, compareKeys)
+	for _, group := range keys {
+		slices.SortFunc(group, compareKeys)
+	}
 	return keys
+}
+
+// listKeys returns the keys in the order of status and key.
+func (s *keyStore) listKeys(list keyList) []trie.Key {
+	keys := s.listByStatus(list)
+	return slices.Concat(keys[:]...)
 }
 
 // A blockArray is an array that grows and shrinks without copying, and has at most two unused blocks.

@@ -124,7 +124,7 @@ func (t *transaction) deriveSummary(name string, before *serviceSummary, counts 
 
 // moveKeptEnd moves up to maxCount endpoints of summary toward its final range. Unstored, unless nil, replaces the record of its key.
 func (t *transaction) moveKeptEnd(name string, summary *serviceSummary, maxCount int, unstored *instance) {
-	downKeys, isGrowing := t.indexes.services.getDownKeys(name), summary.counts[statusUp].getTotal() == 0
+	downKeys, isGrowing := t.indexes.services.getSortedKeys(name)[statusHostDown], summary.counts[statusUp].getTotal() == 0
 	keys, change := downKeys.scanBelow(summary.kept.End), int32(-1)
 	if isGrowing {
 		keys, change = downKeys.scanRange(summary.kept.End, instanceKeyEnd), 1
@@ -192,17 +192,18 @@ func (t *transaction) changeLayout(name string, skippedKey trie.Key, previous, n
 func (t *transaction) listRewrittenKeys(name string, previous, next serviceLayout) []trie.Key {
 	services := &t.indexes.services
 	if !t.rules.BoundsEndpointWork {
-		return services.listKeys(hashName(name))
+		return services.keys.listKeys(services.getService(name).keys)
 	}
 	start, end := previous.keptEnd, next.keptEnd
 	if compareKeys(start, end) > 0 {
 		start, end = end, start
 	}
 	var keys []trie.Key
+	sorted := services.getSortedKeys(name)
 	if previous.isLarge != next.isLarge {
-		keys, start = services.keys.listKeys(services.getService(name).upKeys), trie.Key{}
+		keys, start = slices.Concat(sorted[statusUp]...), trie.Key{}
 	}
-	return slices.AppendSeq(keys, services.getDownKeys(name).scanRange(start, end))
+	return slices.AppendSeq(keys, sorted[statusHostDown].scanRange(start, end))
 }
 
 // advanceTransitions gives them a step each in turn, until the rewritten leaves reach budget. It makes at least one step, so that

@@ -32,7 +32,7 @@ func (c *invariantChecker) checkTransitions() {
 	for key, value := range c.view.records.Subtree(kindTransition.prefix()).All() {
 		record := decodeRecord[transition](value)
 		var keptCounts familyCounts
-		for keptKey := range c.indexes.services.getDownKeys(record.Name).scanBelow(record.End) {
+		for keptKey := range c.indexes.services.getSortedKeys(record.Name)[statusHostDown].scanBelow(record.End) {
 			keptCounts.addAddress(c.instances[keptKey].Address, 1)
 		}
 		summary := loadSummary(c.view.records, record.Name, c.indexes.services.getService(record.Name).counts)

@@ -48,12 +48,15 @@ func (c *endpointCounts) getTotal() (total int) {
 
 type indexedService struct {
 	counts endpointCounts
-	// upKeys are those of the instances whose endpoint has statusUp.
-	upKeys keyList
+	// keys are those of the instances with an endpoint.
+	keys keyList
 }
 
-// withdrawnKeys has the keys of a service's instances by their status, other than statusUp.
-type withdrawnKeys [statusCount]sortedKeySet
+// sortedKeys has the keys of a service's instances by their status.
+type sortedKeys [statusCount]sortedKeySet
+
+// A service with fewer than minCachedKeyCount endpoints is sorted at each use.
+const minCachedKeyCount = 128
 
 // A nameDigest stands for a name in a map without pointers, which Go's collector does not scan. Its seeds are
 // secret, so two of n names collide with a probability of n^2 / 2^129.
@@ -77,8 +80,8 @@ type serviceChange struct {
 type serviceIndex struct {
 	byDigest map[nameDigest]indexedService
 	keys     keyStore
-	// withdrawn has only the services with an endpoint that is not up.
-	withdrawn     map[nameDigest]*withdrawnKeys
+	// sorted caches the results of getSortedKeys. Few services need that, and it makes each of their changes slower.
+	sorted        map[nameDigest]*sortedKeys
 	endpointCount int
 	// changes, applied in reverse, undo the current transaction.
 	changes []serviceChange
@@ -110,23 +113,17 @@ func (x *serviceIndex) replaceEndpoint(name string, previous, next *instance) (b
 }
 
 func (x *serviceIndex) applyChange(service indexedService, change *serviceChange) {
-	digest := hashName(change.service)
+	digest, previous, next := hashName(change.service), statusAbsent, statusAbsent
 	for status := range statusCount {
-		switch gain := change.counts[status].getTotal() - service.counts[status].getTotal(); {
-		case gain == 0:
-		case status == statusUp:
-			x.keys.update(&service.upKeys, &change.instance, gain < 0)
-		case gain < 0:
-			x.withdrawn[digest][status].removeKey(change.instance)
-			if change.counts.getTotal() == change.counts[statusUp].getTotal() {
-				delete(x.withdrawn, digest)
-			}
-		default:
-			if x.withdrawn[digest] == nil {
-				x.withdrawn[digest] = new(withdrawnKeys)
-			}
-			x.withdrawn[digest][status].addKey(change.instance)
+		if gain := change.counts[status].getTotal() - service.counts[status].getTotal(); gain < 0 {
+			previous = status
+		} else if gain > 0 {
+			next = status
 		}
+	}
+	if previous != next {
+		x.keys.update(&service.keys, &change.instance, previous, next)
+		x.updateSortedKeys(digest, change, previous, next)
 	}
 	if !strings.HasPrefix(change.service, schema.AliasPrefix) {
 		x.endpointCount += change.counts.getTotal() - service.counts.getTotal()
@@ -138,21 +135,35 @@ func (x *serviceIndex) applyChange(service indexedService, change *serviceChange
 	}
 }
 
-// getDownKeys returns those of the instances of name whose endpoint has statusHostDown. The next change invalidates the result.
-func (x *serviceIndex) getDownKeys(name string) sortedKeySet {
-	if keys := x.withdrawn[hashName(name)]; keys != nil {
-		return keys[statusHostDown]
+func (x *serviceIndex) updateSortedKeys(digest nameDigest, change *serviceChange, previous, next endpointStatus) {
+	keys := x.sorted[digest]
+	if keys == nil {
+		return
 	}
-	return nil
+	if total := change.counts.getTotal(); total < minCachedKeyCount || total == change.counts[statusUp].getTotal() {
+		delete(x.sorted, digest)
+		return
+	}
+	if previous != statusAbsent {
+		keys[previous].removeKey(change.instance)
+	}
+	if next != statusAbsent {
+		keys[next].addKey(change.instance)
+	}
 }
 
-// listKeys returns those of all instances with an endpoint under a name, in the order of status and key.
-func (x *serviceIndex) listKeys(digest nameDigest) []trie.Key {
-	keys := x.keys.listKeys(x.byDigest[digest].upKeys)
-	if withdrawn := x.withdrawn[digest]; withdrawn != nil {
-		for _, set := range withdrawn {
-			keys = slices.AppendSeq(keys, set.scanRange(trie.Key{}, instanceKeyEnd))
-		}
+// getSortedKeys returns those of name. The next change invalidates the result.
+func (x *serviceIndex) getSortedKeys(name string) *sortedKeys {
+	digest := hashName(name)
+	if keys := x.sorted[digest]; keys != nil {
+		return keys
+	}
+	keys, list := new(sortedKeys), x.byDigest[digest].keys
+	for status, group := range x.keys.listByStatus(list) {
+		keys[status] = slices.Collect(slices.Chunk(group, maxSortedBlockLength))
+	}
+	if list.keyCount >= minCachedKeyCount {
+		x.sorted[digest] = keys
 	}
 	return keys
 }
@@ -161,7 +172,7 @@ func (x *serviceIndex) listKeys(digest nameDigest) []trie.Key {
 func (x *serviceIndex) listNames(records recordSource, isSelected func(*endpointCounts) bool) (names []string) {
 	for digest, service := range x.byDigest {
 		if isSelected(&service.counts) {
-			record, _ := loadRecord[instance](records, x.listKeys(digest)[0])
+			record, _ := loadRecord[instance](records, x.keys.listKeys(service.keys)[0])
 			names = append(names, slices.DeleteFunc(listChangedNames(new(instance), record), func(name string) bool { return hashName(name) != digest })...)
 		}
 	}
