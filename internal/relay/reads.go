@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/fairshare"
@@ -208,7 +207,7 @@ func (c *Core) pollHead(rank int) {
 func (c *Core) buildChainReply(call *protocol.GetChain) *protocol.ChainReply {
 	head, chain := c.getHead(), c.host.Trust.GetChain()
 	links := chain.LinksFrom(call.Epoch)
-	reply := &protocol.ChainReply{Links: slices.Clip(links[:min(len(links), protocol.MaxLinksPerReply)])}
+	reply := &protocol.ChainReply{Links: protocol.ListReplyLinks(links)}
 	if head != nil && !c.host.Trust.IsHeadDropped(head) {
 		reply.Head = head
 	}

@@ -9,6 +9,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
@@ -81,6 +82,11 @@ type GetChain struct {
 func (m *GetChain) Wire(c *wire.Codec) {
 	c.Bool(&m.WithGenesis)
 	wire.Uint64(c, &m.Epoch)
+}
+
+// ListReplyLinks returns the first of links, for a ChainReply. A reader takes any shorter list for the end of the chain.
+func ListReplyLinks(links []schema.EpochLink) []schema.EpochLink {
+	return slices.Clip(links[:min(len(links), MaxLinksPerReply)])
 }
 
 // ChainReply answers GetChain. If Links has MaxLinksPerReply elements, more may follow.

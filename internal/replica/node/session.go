@@ -174,8 +174,7 @@ func (s *Session) chargeQuery() *schema.Refusal {
 
 // BuildChainReply answers a GetChain, which needs neither a session nor a quorum.
 func (n *Node) BuildChainReply(call *protocol.GetChain) *protocol.ChainReply {
-	update := n.buildHeadUpdate(call.Epoch)
-	reply := &protocol.ChainReply{Links: update.Links, Head: update.Head}
+	reply := &protocol.ChainReply{Links: protocol.ListReplyLinks(n.chain.LinksFrom(call.Epoch)), Head: n.committer.GetHead()}
 	if call.WithGenesis {
 		reply.Genesis = n.config.Genesis
 	}
