@@ -106,6 +106,20 @@ Each leaf adds 144 bytes or more for its header and its inner node, which is hal
 A replica also holds 15 s of name versions (about 50 MB, on paper), and the `View` of a snapshot while it writes or serves that. In the soak its resident memory exceeded its live heap by 0.3 to 0.5 GB, which includes 0.2 of headroom.
 **I therefore estimate 4.0 to 4.3 GB, constant after 75 minutes. No replica has run the hour since the fix, and the goal of 4 GB is not shown.**
 
+## What one host can add
+
+With the default quotas and the longest names, in one run of the state machine alone:
+
+| What | Bound | Live heap, MB |
+|---|---|---|
+| 1,000 endpoints with 64 tags, 8 ports and 8 KiB of labels | `max_instances` | 137 |
+| Three further registrations of each | the same | 29 |
+| 8,000 more | the allowance | 77 |
+| 360,000 tombstones, or as many records of requests | an hour of `operations_per_minute` | 169 |
+
+A charge by size would refuse the tags that the manual grants to each instance, so the manual now gives these bounds.
+[Released leases and their timers](bugs/storage/released-lease-outlasts-its-certificates.md) had none but the lifetime.
+
 ## Beyond 2^32 entries
 
 The fleet's log reaches that in 19 days. Reading found no 32-bit index in the store, the proofs, the sequence numbers or the auditor, and a test agreed: it pads a real log with

@@ -169,6 +169,34 @@ func TestStateLevelsOffUnderChurn(t *testing.T) {
 	}
 }
 
+// A job with a short certificate, or with none, leaves the allowance long before the end of the lease that it has released.
+func TestStateFollowsTheLiveFleetWhateverTheLifetime(t *testing.T) {
+	t.Parallel()
+	const jobCount = 1000
+	h := newServingHarness(t, func(parameters *schema.Parameters) { *parameters = schema.DefaultParameters(24 * time.Hour) })
+	g, key := &churnGenerator{harness: h}, h.deriveKey("h1")
+	h.accept(h.sign("h1", makeIssue("permanent", "10.0.0.1:1")))
+	before := g.measureSizes()
+	for number := range jobCount {
+		name := makeName(fmt.Sprint("job-", number%(jobCount/2)))
+		var start schema.Operation = &schema.Register{Name: name, Address: "10.0.0.1:1"}
+		if number%2 == 0 {
+			start = &schema.Issue{Name: name, PublicKeyInfo: testLeafKey, Lifetime: 30 * time.Minute}
+		}
+		g.executeUnreplayed([]VerifiedRequest{g.makeRequest(key, start)})
+		g.executeUnreplayed([]VerifiedRequest{g.makeRequest(key, &schema.Release{Name: name})})
+	}
+	h.follower = h.restoreMachine()
+	h.advanceAge(2*timerPeriod + time.Minute)
+	after := g.measureSizes()
+	for _, name := range []string{"name leaves", "timers", fmt.Sprint("records of kind ", int(kindInstance)), fmt.Sprint("records of kind ", int(kindCertificatePage))} {
+		if after[name] > before[name] {
+			t.Errorf("%s: %d after the jobs, expected at most the %d from before them", name, after[name], before[name])
+		}
+	}
+	h.checkInvariants()
+}
+
 var (
 	churnDivisor  = flag.Int("churn-divisor", 1, "BenchmarkChurn divides the large fleet by this")
 	churnDuration = flag.Duration("churn-duration", 75*time.Minute, "log time of BenchmarkChurn")

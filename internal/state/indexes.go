@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ type indexes struct {
 	// timers has, for each record that expires, an element at or before its deadline. Extending a
 	// lease does not move it.
 	timers timerHeap
+	// age is that of the latest batch.
+	age time.Duration
 	// deferred has the due timers of hosts, which have no effect under state version 1.
 	deferred []timer
 	// minRequestExpiry is at most the number of every request record, so that a scan need not pass the deletions in an overlay.
@@ -75,10 +78,19 @@ func (x *indexes) addRecords(records []restoredRecord) {
 	x.commit()
 }
 
+// A timer is due within two timerPeriods, since it stays in the heap when its record is deleted.
+const timerPeriod = time.Hour
+
 func (x *indexes) addTimer(deadline time.Duration, key trie.Key) {
-	if deadline != noDeadline {
-		x.timers.push(timer{deadline, key})
+	if deadline == noDeadline {
+		return
 	}
+	if deadline-x.age > timerPeriod {
+		// The key selects a phase, so that its duplicates meet, and the timers of different keys do not fall due together.
+		offset := (uint64(x.age) + binary.BigEndian.Uint64(key[8:])>>1) % uint64(timerPeriod)
+		deadline = min(deadline, x.age+2*timerPeriod-time.Duration(offset))
+	}
+	x.timers.push(timer{deadline, key})
 }
 
 func (x *indexes) resumeDeferredTimers() {

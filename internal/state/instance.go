@@ -23,7 +23,7 @@ type instance struct {
 	// Revoked blocks every host request but its holder's removals, and keeps the tombstone while LastHost is enrolled or unknown.
 	Revoked  bool
 	Sequence uint64
-	// LeaseEnd and TombstoneEnd are in log age. A tombstone keeps LeaseEnd while it has certificates.
+	// LeaseEnd and TombstoneEnd are in log age. The LeaseEnd of a tombstone is not before the end of its released certificates.
 	LeaseEnd, TombstoneEnd time.Duration
 	// LatestRequest is the key of the latest host request, which gets a record of its own only
 	// when another follows before it expires. That saves a trie leaf per renewal.
@@ -311,6 +311,8 @@ func (t *transaction) endLease(target *instance) {
 	target.Host, target.Certificates = "", slices.DeleteFunc(target.Certificates, target.belongsToLease)
 	if target.ReleaseIndex == 0 {
 		target.LeaseEnd = 0
+	} else if t.rules.ReleaseEndsLeaseTerm {
+		target.LeaseEnd = (&certificatePage{Certificates: t.listCertificates(target)}).getDeadline()
 	}
 	t.storeInstance(target)
 }

@@ -38,6 +38,7 @@ func (m *Machine) CheckInvariants() error {
 		view: m.view, indexes: newIndexes(),
 		hosts: map[string]*host{}, instances: map[trie.Key]*instance{}, incarnations: map[uint32]*registry.Incarnation{},
 	}
+	c.indexes.age = noDeadline // Each timer is then at its deadline.
 	if err := c.decodeRecords(); err != nil {
 		return err
 	}

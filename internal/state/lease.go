@@ -110,6 +110,9 @@ func (t *transaction) extendLease(r *leaseRequest) {
 	}
 	if target.Host == "" {
 		target.Host, target.LastHost = host.Name, ""
+		if t.rules.ReleaseEndsLeaseTerm {
+			target.LeaseEnd = 0
+		}
 		host.InstanceCount++
 		t.indexes.addOwnership(host.Name, target.key)
 	}

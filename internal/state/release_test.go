@@ -193,3 +193,20 @@ func TestSecondReleaseOfACertificateOverwritesNoSharedPage(t *testing.T) {
 	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
 	h.requireRevoked(indexes...)
 }
+
+func TestReleasedCertificateStaysRevocableAfterAShorterLease(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t, func(parameters *schema.Parameters) { *parameters = schema.DefaultParameters(3 * time.Hour) })
+	index := h.accept(h.sign("h1", makeIssue("a", "")))
+	h.accept(h.sign("h1", makeRelease("a")))
+	h.setLifetime(10 * time.Minute)
+	h.accept(h.sign("h2", &schema.Register{Name: makeName("a"), Address: otherAddress}))
+	h.advanceWithRenewals(11 * time.Minute)
+	h.requireAddresses("web-shop")
+	h.advanceWithRenewals(90 * time.Minute)
+	h.accept(h.sign("h2", makeIssue("a", "")))
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
+	requireEqual(t, "revocations by that of the later holder", h.countRecordsOfKinds(kindRevocation), 1)
+	h.accept(h.signAsAdmins(&schema.RevokeCertificate{Name: makeName("a"), Index: index}))
+	h.requireModelAgrees()
+}

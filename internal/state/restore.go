@@ -38,7 +38,9 @@ func NewRestorer(genesis *schema.Genesis, seal schema.Seal, logSize int64) (*Res
 	if logSize < 2 || seal.Time > maxBatchTime {
 		return nil, fmt.Errorf("no seal has log size %d and time %d ms", logSize, seal.Time)
 	}
-	return &Restorer{origin: origin, seal: seal, logSize: logSize, indexes: newIndexes()}, nil
+	indexes := newIndexes()
+	indexes.age = seal.Age
+	return &Restorer{origin: origin, seal: seal, logSize: logSize, indexes: indexes}, nil
 }
 
 // Cursor returns the position of the next chunk.

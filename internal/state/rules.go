@@ -173,6 +173,8 @@ type Rules struct {
 	// A change moves at most maxMovedEndpoints others, a batch ends a bounded number of revoked leases,
 	// every budget counts leaves, and a host's rewritten leaves have their own rate.
 	BoundsEndpointWork bool `since:"5"`
+	// The tombstone of a released instance outlasts its certificates and not its lease, whose end no later lease inherits.
+	ReleaseEndsLeaseTerm bool `since:"5"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

@@ -108,6 +108,7 @@ func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, r
 	t.entries, t.outcomes = make([][]byte, 0, len(requests)+1), make([]Outcome, len(requests))
 	t.names = slices.Grow(t.names, len(requests))
 	t.beginSlot(proposer, time)
+	t.indexes.age = t.seal.Age
 	t.indexes.recentRequests.addRequests(t.base.logSize, requests, t.indexes.timers.length)
 	for i := range requests {
 		if i%prefetchCount == 0 && len(requests) >= prefetchCount/2 {

@@ -266,6 +266,9 @@ func (m *nameModel) applyHostRequest(r *request, author *host, age int64) {
 		if l.holder != nil && l.holder != author { // it moves
 			l.endLease()
 		}
+		if l.holder == nil && m.slotStateVersion >= 5 {
+			l.endAge = 0
+		}
 		if owner := m.incarnationsByID[r.incarnation]; owner != nil {
 			m.register(l, r, owner, age)
 		} else if r.address != "" {
