@@ -79,7 +79,7 @@ A revoked host's record leaves the state within a day of the end of its tokens. 
 
 A revocation ignores the instance's sequence number, so a host cannot outrun it. A new CRL is logged
 in every batch that revokes a certificate or changes the parameters, a quarter of a lifetime after the last one, and when time steps back
-before its start. A serial number leaves the CRL once both wall time and age have passed its expiry.
+before its start. A serial number leaves the CRL once both the age and the start of the previous list have passed its expiry.
 
 The number of a host's certificates is bounded, which bounds the CRL. Each instance may
 hold four unexpired ones. Further ones, and those of a lease that the host has released, count toward its allowance of 8 × `max_instances`, at least 2,048,

@@ -87,6 +87,10 @@ func (v *View) deriveLatestPublication() (*Publication, error) {
 // appendPublication first deletes the revocation records that have expired.
 func (t *transaction) appendPublication(issuance schema.Issuance) {
 	revocations := &blockBuilder{records: t.records, age: t.seal.Age, time: issuance.NotBefore}
+	revocations.listedTime = revocations.time
+	if previous := t.cluster.RevocationList; previous != nil && t.rules.ListsRevocationsPastExpiry {
+		revocations.listedTime = min(revocations.time, previous.Entry.NotBefore)
+	}
 	revocations.updateBlocks(cmp.Or(t.publication, new(Publication)).blocks, t.revokedIndexes)
 	for _, certificate := range revocations.deleted {
 		t.forgetCertificate(certificate)

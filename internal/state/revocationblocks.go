@@ -31,6 +31,9 @@ type blockBuilder struct {
 	// A record has expired if it precedes both age and time, since wall time may have jumped ahead and may step back.
 	age  time.Duration
 	time schema.Timestamp
+	// listedTime replaces time for a record that the previous publication lists, which is any but those of the sorted addedIndexes.
+	listedTime   schema.Timestamp
+	addedIndexes []int64
 
 	blocks []*revocationBlock
 	// newByteCount counts the encoded bytes that no earlier block has.
@@ -41,19 +44,20 @@ type blockBuilder struct {
 
 // updateBlocks deletes the expired records, and lists the others. Previous has all records but those of addedIndexes.
 func (b *blockBuilder) updateBlocks(previous []*revocationBlock, addedIndexes []int64) {
+	slices.Sort(addedIndexes)
+	b.addedIndexes = addedIndexes
 	if len(previous) == 0 {
 		b.encodeRange(0, math.MaxInt64)
 		return
 	}
 	b.blocks = make([]*revocationBlock, 0, len(previous)+1)
-	slices.Sort(addedIndexes)
 	var start int64
 	for position, block := range previous {
 		end := int64(math.MaxInt64)
 		if position+1 < len(previous) {
 			end = previous[position+1].firstIndex
 		}
-		isOutdated := block.minEndAge < b.age && block.minNotAfter < b.time
+		isOutdated := block.minEndAge < b.age && block.minNotAfter < b.listedTime
 		for len(addedIndexes) > 0 && addedIndexes[0] < end {
 			isOutdated, addedIndexes = true, addedIndexes[1:]
 		}
@@ -75,7 +79,7 @@ func (b *blockBuilder) encodeRange(start, end int64) {
 		if record.Index >= end {
 			break
 		}
-		if record.EndAge < b.age && record.NotAfter < b.time {
+		if b.hasExpired(record) {
 			expired = append(expired, record.issuedCertificate)
 		} else {
 			kept = append(kept, *record)
@@ -90,6 +94,11 @@ func (b *blockBuilder) encodeRange(start, end int64) {
 		b.addBlock(kept[:count])
 		kept = kept[count:]
 	}
+}
+
+func (b *blockBuilder) hasExpired(record *revocation) bool {
+	_, isAdded := slices.BinarySearch(b.addedIndexes, record.Index)
+	return record.EndAge < b.age && (record.NotAfter < b.listedTime || isAdded && record.NotAfter < b.time)
 }
 
 func (b *blockBuilder) addBlock(records []revocation) {

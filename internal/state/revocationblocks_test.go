@@ -46,13 +46,14 @@ func TestListFollowsRevocationsAndExpiriesInEveryBlock(t *testing.T) {
 	listed, expiredCount := map[int64]revocation{}, 0
 	for len(pending) > 0 {
 		batch := pending[:min(len(pending), 1+random.IntN(60))]
+		previousStart := h.getView().Publication().Lists[0].Entry.NotBefore
 		h.revokeUnsigned(batch)
 		for _, o := range batch {
 			record, _ := loadRecord[revocation](h.getView().records, kindRevocation.orderedKey(o.Index))
 			listed[o.Index] = *record
 		}
 		for index, record := range listed {
-			if record.EndAge < h.getView().Seal().Age && record.NotAfter < h.getView().Publication().Lists[0].Entry.NotBefore {
+			if record.EndAge < h.getView().Seal().Age && record.NotAfter < previousStart {
 				delete(listed, index)
 				expiredCount++
 			}
@@ -68,6 +69,20 @@ func TestListFollowsRevocationsAndExpiriesInEveryBlock(t *testing.T) {
 	if expiredCount < 2*maxBlockEntryCount {
 		t.Errorf("%d entries have expired, expected those of several blocks", expiredCount)
 	}
+}
+
+// RFC 5280, 3.3. Each step of the age is too short for two lists.
+func TestSerialNumberIsListedOnceAfterItsExpiry(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	index := h.accept(h.sign("h1", makeIssue("a", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("a")}))
+	record, _ := loadRecord[revocation](h.getView().records, kindRevocation.orderedKey(index))
+	for h.getView().Publication().Lists[0].Entry.NotBefore <= record.NotAfter {
+		h.advanceAge(time.Second)
+	}
+	h.requireRevoked(index)
+	h.advanceAge(testLifetime / 2)
+	h.requireRevoked()
 }
 
 // BenchmarkMassRevocation times a batch of 40 revocations, while the CRL has about 150,000 entries.

@@ -165,6 +165,8 @@ type Rules struct {
 
 	// A service or alias that has endpoints, of which none is up, has the leaf of nametrie.MakeUnavailabilityLeaf.
 	FlagsUnavailableNames bool `since:"5"`
+	// A serial number leaves the CRL only after a list that starts after its expiry (RFC 5280, 3.3).
+	ListsRevocationsPastExpiry bool `since:"5"`
 	// A later enrolment of the name of its last host does not keep a revoked instance blocked.
 	BlocksInstancesPerEnrolment bool `since:"5"`
 

@@ -73,7 +73,7 @@ type download struct {
 // An assembledReply is the last reply of a download. Its patch applies to base.
 type assembledReply struct {
 	*protocol.Committed
-	base         crl.Entries
+	base              crl.Entries
 	mayBeInconsistent bool
 }
 
