@@ -27,6 +27,12 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"overrun-window":     {summary: "as a stalling leader, fill all slots of one member and resign", onReceive: forMessage((*Liar).overrunWindow)},
 	"deny-pruning":       {summary: "announce a log without a pruned or missing entry", onSend: forMessage(denyPruning)},
 
+	"flood-stalled-bundles": {summary: "send empty bundles that every member acknowledges to all others", onTick: (*Liar).floodStalledBundles},
+	"copy-bundles":          {summary: "give the leader the requests of each bundle before their origin does", onReceive: forMessage((*Liar).copyBundle)},
+	"complain-in-advance":   {summary: "complain about every leader and its successor", onSend: forMessage((*Liar).complainInAdvance)},
+	"request-storage":       {summary: "have every member store each signed head", onReceive: forMessage((*Liar).requestStorage)},
+	"no-storage":            {summary: "acknowledge no stored checkpoint", onSend: dropMessage[*peermsg.CheckpointStored]},
+
 	"empty-batches":   {summary: "keep the pipeline full of empty batches", onTick: (*Liar).proposeEmptyBatches},
 	"refused-batches": {summary: "keep the pipeline full of batches with one refused request", onTick: (*Liar).proposeRefusedBatches},
 	"costly-batches": {
