@@ -61,7 +61,8 @@ adds then grows from 8 to 255, and halves after a long and slow reply.
 
 **Costs.** A name of over 256 KiB takes at least five syncs, and comes at 5 MB a second at most. A resolver that was away for 15 s loses most of its cache.
 
-**Wrong guess.** I expected deferral to bound every reply. But 255 small names are their own samples, and took 640 kB. Hence the limit on their number.
+**Wrong guesses.** On real processes behind relays, 9 MB had not arrived after 75 s and 19 MB: a lookup that has waited for 2 s sends each sync to the replicas too. Lookups that wait for pages no longer do.
+I also expected deferral to bound every reply. But 255 small names are their own samples, and took 640 kB. Hence the limit on their number.
 
 ### Mirrors and listings
 

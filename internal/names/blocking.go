@@ -69,7 +69,7 @@ func (b *Blocking) awaitAnswer(ctx context.Context, query Query) (Answer, error)
 	select {
 	case <-ctx.Done():
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			return Answer{}, fmt.Errorf("%w: %w", ErrNotFresh, ctx.Err())
+			return Answer{}, b.resolver.view.Load().describeProgress(query, fmt.Errorf("%w: %w", ErrNotFresh, ctx.Err()))
 		}
 		return Answer{}, ctx.Err()
 	case received := <-results:

@@ -225,3 +225,11 @@ func (v *view) explainMiss(query Query, now time.Duration) error {
 	}
 	return ErrNotCached
 }
+
+// describeProgress adds to the error of a lookup that has timed out how much of its name has arrived, if any.
+func (v *view) describeProgress(query Query, err error) error {
+	if name := v.findPartialName(query.normalize()); name != nil && name.heldRangeCount > 0 {
+		return fmt.Errorf("%w; %s is long, and %d%% of it has arrived", err, query.Service, 100*name.heldRangeCount/rangeCount)
+	}
+	return err
+}

@@ -78,10 +78,18 @@ func TestNameLongerThanAReplyArrivesWhileOthersStayFresh(t *testing.T) {
 
 func TestLargeNameCrossesASlowLinkOnce(t *testing.T) {
 	t.Parallel()
+	for _, relayCount := range []int{0, 3} {
+		t.Run(fmt.Sprint(relayCount, " relays"), func(t *testing.T) { checkLargeNameOnSlowLink(t, relayCount) })
+	}
+}
+
+func checkLargeNameOnSlowLink(t *testing.T, relayCount int) {
 	const count, length = 20_000, 20_000 * longLeafLength
-	f := newFixture(t, names.ResolverConfig{})
+	f, relays := newRelayFixture(t, relayCount)
+	f.resolver, f.client = f.NewResolver(names.ResolverConfig{}, relays...)
 	endpoints := makeLongEndpoints("large", count)
 	f.Commit(endpoints[100:]...)
+	f.clock.RunFor(2 * time.Second)
 	for index, endpoint := range endpoints[:100] {
 		f.clock.After(time.Duration(index)*100*time.Millisecond, func() { f.Commit(endpoint, makeRemoval("large", endpoints[100+index].Instance)) })
 	}

@@ -2,6 +2,7 @@ package names
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/calling"
@@ -51,9 +52,17 @@ func (r *Resolver) startAtPreferredTier(e *exchange) {
 }
 
 // limitLookupDelay sends the sync in progress to the replicas once the oldest lookup has waited for maxRelayedLookupDelay.
+// One that waits for pages does not count, since a second copy of each would only slow them.
 func (r *Resolver) limitLookupDelay() {
-	if e := r.exchange; e != nil && e.hasTriedRelays && len(r.waiters) > 0 {
-		waitStart := r.waiters[0].deadline - waiterTimeout
+	e := r.exchange
+	if e == nil || !e.hasTriedRelays {
+		return
+	}
+	isDelayed := func(w waiter) bool {
+		return e.pagedQuery == (Query{}) || e.base.findPartialName(w.query.normalize()) == nil
+	}
+	if index := slices.IndexFunc(r.waiters, isDelayed); index >= 0 {
+		waitStart := r.waiters[index].deadline - waiterTimeout
 		r.afterInExchange(max(waitStart+maxRelayedLookupDelay-r.config.Scheduler.Now(), minHedgeInterval), r.leaveRelays)
 	}
 }

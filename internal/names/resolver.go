@@ -253,7 +253,7 @@ func (r *Resolver) answerWaiters(syncError error) {
 		case waiter.syncError != nil && (!r.isFallbackSyncing() || now > waiter.deadline):
 			waiter.done(Answer{}, waiter.syncError)
 		case now > waiter.deadline && r.view.Load().getTTL(now) > 0:
-			waiter.done(Answer{}, ErrOverloaded)
+			waiter.done(Answer{}, r.view.Load().describeProgress(waiter.query, ErrOverloaded))
 		default:
 			r.waiters = append(r.waiters, waiter)
 		}

@@ -3,8 +3,10 @@ package protocol
 import "time"
 
 const (
-	// MinPageLength and MaxPageLength bound the bytes of one part of a long transfer.
-	MinPageLength, MaxPageLength = 32 << 10, 1 << 20
+	// MinPageLength is the least limit on the bytes of one part of a long transfer.
+	MinPageLength = 32 << 10
+	// MaxPageLength is the greatest.
+	MaxPageLength = 1 << 20
 	// PageDuration is how long a page should occupy the link, on which a sync waits behind it.
 	PageDuration = 500 * time.Millisecond
 )
