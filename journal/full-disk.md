@@ -47,6 +47,9 @@ It took all free space until its write failed, so an append in that instant stop
 | Leave a reserve, by `statfs` | Not built. It is another threshold, and `statfs` does not show a user's quota. |
 | **The other write takes the space** | Chosen. `disk.Preemptor` empties the optional file, and repeats a `write`, `creat` or `rename` that has failed for lack of space. It covers the key directory too. |
 
+Beside a file that filled a small volume again and again for 6 s, 148 of 1,410 synced appends failed on ext4, and 49,845 of 424,403 on tmpfs. With the `Preemptor`, none of 2,061 and 251,353 did.
+Two attempts to show the race on a real replica did not hit it.
+
 Repeating a failed `write` is safe, unlike repeating an `fsync`. On a file system that reports the lack only at `fsync`, such as NFS, the replica still becomes read-only, and restarts 2 s later.
 
 ## Inodes
