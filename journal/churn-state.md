@@ -133,5 +133,6 @@ The test at those sizes found [a bug in the auditor](bugs/audit/index-file-for-e
 
 - Repeat the soak on b1d78d9c or later, for two hours. Export `arena.ReadStatistics` as metrics first, so that it separates retained nodes from garbage.
 - Tombstones stand in the way of 4 GB: 1.3 GB, because a withheld request is valid for an hour. Keeping them for less needs a new state rule. Without one, leaves without their hash would save 350 MB, and timers and key lists with keys of 8 bytes about 200 MB, on paper.
-- The arena returns only regions without any node, so it probably keeps its peak size after the churn ends. Not measured.
+- The arena keeps its peak size, since it returns only regions without any node. At a twentieth of the size it had 165 MB after 75 and 150 minutes of churn, and after 210 more without any, when its live nodes were back from 129 to 56 MB.
+  A second peak reused those pages, and added none.
 - At a quarter of the size, on two cores of a busy machine, restoring took 1.9 and 2.9 s, and replaying an interval 2.0 and 1.7 s. A restart in 10 s after an hour of churn is therefore unlikely.

@@ -12,6 +12,7 @@ and [a revocation that did so for 4 s](bugs/endpoints/revocation-stalls-writes.m
 | The queue of marks and adoptions | 1,792 endpoints of up to 190 leaves each | counts their leaves |
 | Expiry | 2,048 leases of as many leaves | 16,384 changes of leaves |
 | The revocation of a host, also when a recovery repeats it | all its leases and leaves | its certificates at once; its leases within a budget |
+| A revocation that is refused for a lease outside the scope | all leases, for each copy that a faulty leader proposes | once in a batch |
 | A change of a group, the revocation of a token | one record; hosts meet it at their next request | the same |
 | Marks | 8,192 incarnations | the same |
 | The rotation of a host's key | its 1,024 incarnations, 16 times in a burst | the same |
@@ -52,5 +53,7 @@ Charging its true length would refuse an honest host for minutes after one regis
 | The raise to version 5 | a pass over the services' counts, and a leaf for each one without a live endpoint | It happens once. |
 | A root rotation, the loss of a relay grant, the expiry of a host's tombstone | a scan of the groups, the relays or the tokens | Only operators create those. |
 | Marks of state version 3 | the leases of each host | They end with the last endpoint of that version. |
+
+`BenchmarkStorm` and `BenchmarkRegionLoss`, in three alternating runs on an idle machine, show no change of a first issuance, a renewal or a region's loss.
 
 `TestNoBatchHasWorkInProportionToTheFleet` counts the records and leaves of every batch, and fails for a type of operation that it has not measured.

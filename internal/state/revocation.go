@@ -67,7 +67,7 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		return nil, schema.Refuse(schema.NotFound, "host %q does not exist", o.Host)
 	}
 	refusal := cmp.Or(scope.checkPatterns(t.loadGrant(record.Group).Services...), checkSequence(request, record.RevocationSequence, "host", o.Host))
-	if refusal != nil { // before the leases are read, since a faulty member can repeat a refused request
+	if refusal = cmp.Or(refusal, t.revocationRefusals[request.ID]); refusal != nil { // before the leases are read, since a faulty member can repeat a refused request
 		return nil, refusal
 	}
 	leases := t.listLeases(o.Host)
@@ -77,7 +77,12 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		}
 	}
 	released, releasedRefusal := t.listReleasedCertificates(record, scope)
-	refusal = cmp.Or(refusal, releasedRefusal)
+	if refusal = cmp.Or(refusal, releasedRefusal); refusal != nil && t.rules.BoundsEndpointWork {
+		if t.revocationRefusals == nil {
+			t.revocationRefusals = map[schema.Hash]*schema.Refusal{}
+		}
+		t.revocationRefusals[request.ID] = refusal
+	}
 	return func() {
 		record.RevocationSequence = t.computeLastSequence(request)
 		isFirstRevocation := !record.Revoked || record.IsAbsent

@@ -55,6 +55,8 @@ type transaction struct {
 	work endpointWork
 	// revokedLeaseCost is the part of endpointBudget that the leases of revoked hosts have used.
 	revokedLeaseCost int
+	// revocationRefusals has, by request ID, those that have read the leases of a host. A further copy in the batch gets the same.
+	revocationRefusals map[schema.Hash]*schema.Refusal
 	// markCount counts the incarnations that the batch has marked down, and updatedEndpointCount the queued endpoints that it has visited.
 	markCount, updatedEndpointCount int
 	// unrequestedChangeCount is the batch's part of View.CountUnrequestedChanges.

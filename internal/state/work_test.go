@@ -187,3 +187,18 @@ func (h *harness) runAdminOperations() {
 	h.replaceRoot()
 	h.accept(h.signAsAdmins(&schema.ChangeMembership{Remove: []string{"r4"}, Add: []schema.Member{h.makeMember("r5")}}))
 }
+
+// A faulty leader can fill a batch with copies of a refused request.
+func TestCopiesOfARefusedRevocationReadTheLeasesOnce(t *testing.T) {
+	t.Parallel()
+	const instanceCount, copyCount = 200, 20
+	h := newServingHarness(t)
+	h.accept(h.startProcess("h1", "agent").signTaggedIssues("i", instanceCount, 0)...)
+	h.accept(h.signAsAdmins(&schema.SetGroup{Group: "web", Grant: makeGrant("other")}),
+		h.signAsAdmins(&schema.SetOperator{Operator: "operator", Key: h.deriveKey("operator"), Services: []string{"other"}}))
+	work, outcomes := h.measureBatch(slices.Repeat([]*schema.Request{h.sign("operator", &schema.RevokeHost{Host: "h1"})}, copyCount))
+	requireEqual(t, "code of the last copy", outcomes[copyCount-1].Refusal.Code, schema.Unauthorized)
+	if work > 2*instanceCount {
+		t.Errorf("the batch has the work %d, expected at most %d", work, 2*instanceCount)
+	}
+}

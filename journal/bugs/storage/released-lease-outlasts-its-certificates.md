@@ -12,6 +12,6 @@ Each key has its own phase: with a fixed delay its duplicates would never meet, 
 
 Deleting the tombstone after an hour, with its certificates in a page, would save more. But the page lacks the index of the release, so revoking a later holder would revoke them too.
 
-**Cost.** One read an hour for each record with a later deadline.
+**Cost.** One read an hour for each record with a later deadline. A release looks for the instance's pages once more: 23.3 to 26.6 µs of the executor against 22.6 to 23.2, in three alternating runs.
 
 **Tests.** `TestStateFollowsTheLiveFleetWhateverTheLifetime` and `TestReleasedCertificateStaysRevocableAfterAShorterLease` in `internal/state`.
