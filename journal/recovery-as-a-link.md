@@ -41,7 +41,7 @@ My first version put the generation only in the membership. A host with the ordi
 | Every change ends an epoch | The record certifies itself. But each resharing adds a link for good, and two liars may request 105,000 a year; commands must wait for the next epoch's head; `Membership` changes its encoding; and logs of state versions 1 to 3 need a second mechanism, since their links have no record. |
 | **A member stores the record before it cosigns, and signs no plan with an earlier one** | Chosen. A committed change is in a quorum of key directories, so every quorum of signers has it. Normal operation gains one file write for each change, and all state versions take one path. |
 
-The price is one case of liveness. If a change was decided and not committed, at most two correct members have it, its entries are lost, and the liars do not sign, then nobody can prove or refute it. The admins must name the member whose record they accept, and [no rule avoids that](proving-the-control-record.md). Signers still require their own shares of its sharing, so a liar's record cannot make them erase the CA key.
+The price is one case of liveness. If a change was decided and not committed, at most two correct members have it, its entries are lost, and the liars do not sign, then nobody can prove or refute it. The admins must name the member whose record they accept, until [state version 5 confirms each record](proving-the-control-record.md#confirmed-records). Signers still require their own shares of its sharing, so a liar's record cannot make them erase the CA key.
 
 This also closes the hole of the membership change. A member that cosigned the boundary has the new members in its record, so the plan must name them, and a link needs a quorum of its own members too. One of those knows whether the new epoch has begun.
 

@@ -33,5 +33,4 @@ participant, and padding entries would log them. That needs two calls and an ent
 The revocations by moves are not recorded, since the recovery returns the instance to the host that had it.
 
 **Cost.** Each batch with such an operation rewrites the record in every key directory, with one fsync, and 16 KiB of the state. A recovery link
-grows by up to 16 KiB, and leaves that much less for extra roots. A revocation that is in flight at the outage is now a change of the control
-record, so it can require `--control-from`.
+grows by up to 16 KiB, and leaves that much less for extra roots. Each such batch also waits for the [confirmation](proving-the-control-record.md#confirmed-records) of its record.

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -167,60 +166,6 @@ func (s *survey) checkNecessity() *Error {
 	return newError(Unnecessary, nil, "no reachable member has lost its data, so there is nothing to recover%s", silentVoterAdvice)
 }
 
-// selectControl takes the latest control record that more than f participants report, unless controlMember is set.
-func (s *survey) selectControl(plan *schema.RecoveryPlan, controlMember string) *Error {
-	getControlSize := func(status *protocol.RecoveryStatus) int64 { return status.ControlSize }
-	var selected *protocol.RecoveryStatus
-	for _, member := range s.listParticipants() {
-		group := s.listControlReporters(&member.status.Control)
-		switch size := findConfirmedValue(s, group, getControlSize); {
-		case member.Name == controlMember:
-			selected, plan.ControlSize = member.status, member.status.ControlSize
-		case controlMember == "" && len(group) > s.getMaxFaulty() && (selected == nil || size > plan.ControlSize):
-			selected, plan.ControlSize = member.status, size
-		}
-	}
-	switch {
-	case selected == nil && controlMember != "":
-		return newError(Unreachable, s.selectMembers(func(m *member) bool { return m.Name == controlMember }), "--control-from: %s takes no part; start it", controlMember)
-	case selected == nil:
-		return s.explainUnconfirmedControl(s.listParticipants())
-	}
-	plan.Control = selected.Control
-	if err := errors.Join(plan.BuildMembership().Validate(), plan.Control.Admins.Validate(), plan.Control.Parameters.Validate()); err != nil {
-		return newError(InvalidOptions, nil, "the selected control record is invalid: %v; name another member with --control-from", err)
-	}
-	return nil
-}
-
-// listControlReporters returns the participants that report control, with a valid signature if it needs one.
-func (s *survey) listControlReporters(control *schema.ControlRecord) []*member {
-	return s.selectMembers(func(m *member) bool {
-		return m.isParticipant() && m.status.Control.Equal(control) && (!control.HasReports() || s.chain.VerifyControlReport(m.status.GetControlReport(m.ID), control) == nil)
-	})
-}
-
-// addControlProof names controlMember in the plan only if too few others confirm its record. A lossless plan needs
-// no such word, since each signer has the record in its own log.
-func (s *survey) addControlProof(request *protocol.SignRecovery, controlMember string) {
-	plan := &request.Plan
-	if !plan.Control.HasReports() {
-		return
-	}
-	for _, reporter := range s.listControlReporters(&plan.Control) {
-		request.ControlReports = append(request.ControlReports, reporter.status.GetControlReport(reporter.ID))
-	}
-	if source := s.chain.Latest().ByName(controlMember); source != nil && plan.AcceptsLoss() && s.chain.VerifyControlProof(plan, request.ControlReports) != nil {
-		plan.ControlSource = source.ID
-	}
-}
-
-func (s *survey) explainUnconfirmedControl(members []*member) *Error {
-	latest := slices.MaxFunc(members, func(a, b *member) int { return cmp.Compare(a.status.ControlSize, b.status.ControlSize) })
-	return newError(ControlNotConfirmed, members, "the members, admins, parameters, keys or revocations that %s have stored differ from those that %d members confirm, and the others are no quorum; "+
-		"start every member, or take the latest record with --control-from %s and check it with `septet request show`", formatNames(members), s.getMaxFaulty()+1, latest.Name)
-}
-
 // selectGeneration exceeds what a quorum has signed. No cluster signs one generation per second, so a report above the Unix time
 // is false. Unlike a constant limit, that one cannot be exhausted by a liar whose claim the plan must cover.
 func (s *survey) selectGeneration(plan *schema.RecoveryPlan, now time.Time) *Error {
@@ -238,18 +183,14 @@ func (s *survey) selectGeneration(plan *schema.RecoveryPlan, now time.Time) *Err
 	return nil
 }
 
-func acceptsControl(plan *schema.RecoveryPlan, status *protocol.RecoveryStatus) bool {
-	return plan.ControlSize >= status.ControlSize || plan.Control.Equal(&status.Control)
-}
-
 // checkKeptAndControl requires that a quorum holds the kept tree, and that one accepts the control record.
 func (s *survey) checkKeptAndControl(plan *schema.RecoveryPlan) *Error {
 	if !s.isQuorum(s.selectMembers(func(m *member) bool { return m.isParticipant() && !s.isLagging(plan, m) })) {
 		lagging := s.selectMembers(func(m *member) bool { return m.isParticipant() && s.isLagging(plan, m) })
 		return newError(Lagging, lagging, "%s have not caught up with the log of size %d; repeat the command once they have, or give it a longer --timeout", formatNames(lagging), plan.Kept.Size)
 	}
-	if !s.isQuorum(s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return acceptsControl(plan, status) })) {
-		return s.explainUnconfirmedControl(s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return !acceptsControl(plan, status) }))
+	if !s.isQuorum(s.listControlAcceptors(plan)) {
+		return s.explainUnconfirmedControl(s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return !s.acceptsControl(plan, status) }))
 	}
 	return nil
 }
@@ -274,7 +215,7 @@ func (s *survey) listMembers(plan *schema.RecoveryPlan) {
 func (s *survey) listSigners(plan *schema.RecoveryPlan) []*member {
 	return s.selectMembers(func(m *member) bool {
 		status := m.status
-		return m.isParticipant() && status.SignedGeneration < plan.Generation && !s.isLagging(plan, m) && acceptsControl(plan, status) && len(s.listMissingMembers(plan, status)) == 0 &&
+		return m.isParticipant() && status.SignedGeneration < plan.Generation && !s.isLagging(plan, m) && s.acceptsControl(plan, status) && len(s.listMissingMembers(plan, status)) == 0 &&
 			status.ExecutedSize <= plan.GetMaxSize() && (status.IsExecutedSizeKnown || plan.AcceptsLoss())
 	})
 }

@@ -158,7 +158,7 @@ func TestRootIsReplacedOnlyIfNoCRLCanListTheLoss(t *testing.T) {
 func TestControlRecordNeedsMoreThanFMembersOrTheAdminsWord(t *testing.T) {
 	f := newFixture(t)
 	size := f.log.Size()
-	changeControl := func(r *fakeReplica) { r.status.Control.LastMemberID, r.status.ControlSize = 20, size }
+	changeControl := func(r *fakeReplica) { r.status.Control.LastMemberID, r.status.ControlSize, r.status.ExecutedSize = 20, size+2, size+2 }
 	requireLastMemberID := func(options Options, expected schema.MemberID) {
 		t.Helper()
 		if id := f.requirePlan(options).Plan.Control.LastMemberID; id != expected {
@@ -169,9 +169,16 @@ func TestControlRecordNeedsMoreThanFMembersOrTheAdminsWord(t *testing.T) {
 	requireLastMemberID(Options{}, 0)
 	f.stopReplicas(5)
 	f.requireRefusal(Options{}, ControlNotConfirmed, "--control-from r6")
-	requireLastMemberID(Options{ControlMember: "r6"}, 20)
+	requireLastMemberID(Options{ControlMember: "r6", AcceptsLoss: true, Abandoned: []string{"r5"}}, 20)
 	f.editReplicas(changeControl, 4)
-	requireLastMemberID(Options{}, 20)
+	requireLastMemberID(Options{AcceptsLoss: true, Abandoned: []string{"r5"}}, 20)
+}
+
+// The admins would otherwise sign a request that every other member refuses.
+func TestControlRecordThatTheMembersLogsContradictIsNotPlanned(t *testing.T) {
+	f := newFixture(t)
+	f.editReplicas(func(r *fakeReplica) { r.status.Control.LastMemberID, r.status.ControlSize = 20, f.log.Size() }, 6)
+	f.requireRefusal(Options{ControlMember: "r6"}, ControlNotConfirmed, "r1, r2, r3, r4, r5, r7")
 }
 
 func TestMembersOfALostBoundaryTakePart(t *testing.T) {

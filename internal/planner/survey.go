@@ -32,6 +32,8 @@ type survey struct {
 	chain     *verify.Chain
 	addresses []string
 	replies   []Reply
+	// kept, unless nil, is the tree for which the members have stated their floors.
+	kept *schema.TreeProof
 	// isAbandoned selects the members whose answers are ignored.
 	isAbandoned func(schema.Member) bool
 	// memberships holds those of which a quorum must sign, the chain's latest first. Members is their union, by ID.
@@ -46,7 +48,7 @@ func (p *Planner) runSurvey(kept *schema.TreeProof, isAbandoned func(schema.Memb
 	if kept != nil && p.chain.VerifyTreeProof(kept) != nil {
 		kept = nil // the chain has changed
 	}
-	s := &survey{chain: p.chain, addresses: p.addresses, replies: p.callEveryAddress(&protocol.PrepareRecovery{Kept: kept}), isAbandoned: isAbandoned}
+	s := &survey{chain: p.chain, addresses: p.addresses, kept: kept, replies: p.callEveryAddress(&protocol.PrepareRecovery{Kept: kept}), isAbandoned: isAbandoned}
 	for _, reply := range s.replies {
 		if status, err := getMessage[*protocol.RecoveryStatus](reply); err == nil {
 			p.addHead(status.Head)

@@ -57,6 +57,23 @@ type RecoveryStatus struct {
 	ControlSignature schema.Signature
 	// PromisedPlans holds the approved plan of each of PromisedMembers, without signatures. It is empty before state version 5.
 	PromisedPlans []schema.SignedRecovery
+	// Floor is nil before state version 5, without PrepareRecovery.Kept, or if the member accepts no record before Control.
+	Floor *ControlFloor
+}
+
+// A ControlFloor is the earliest control record that a member accepts in a plan that keeps the tree of the call.
+type ControlFloor struct {
+	Control schema.ControlRecord
+	Size    int64
+	// Reports holds the member's own report of Control, and those by which it has confirmed that.
+	Reports []schema.ControlReport
+}
+
+// Wire implements the canonical encoding.
+func (f *ControlFloor) Wire(c *wire.Codec) {
+	f.Control.Wire(c)
+	wire.Int64(c, &f.Size)
+	wire.List(c, &f.Reports, schema.MaxMembers)
 }
 
 // Wire implements wire.Message.
@@ -82,12 +99,13 @@ func (m *RecoveryStatus) Wire(c *wire.Codec) {
 	wire.Extension(c, &hasProofs, func(c *wire.Codec, hasProofs *bool) {
 		m.ControlSignature.Wire(c)
 		wire.List(c, &m.PromisedPlans, schema.MaxRecoveryMemberLists)
+		wire.Optional(c, &m.Floor)
 		*hasProofs = m.hasProofs()
 	})
 }
 
 func (m *RecoveryStatus) hasProofs() bool {
-	return m.ControlSignature != schema.Signature{} || len(m.PromisedPlans) > 0
+	return m.ControlSignature != schema.Signature{} || len(m.PromisedPlans) > 0 || m.Floor != nil
 }
 
 // GetControlReport returns the unverified report of member, whose status m is.

@@ -38,6 +38,8 @@ type Config struct {
 	Executor interface{ GetSize() int64 }
 	// MayVote reports whether the replica may sign votes and cosignatures.
 	MayVote func() bool
+	// GetSignableSize bounds the batches that it may cosign. CosignPending must follow its growth.
+	GetSignableSize func() int64
 	// GetCatchUpGoal returns a verified head at or below the target, or nil.
 	GetCatchUpGoal func() *schema.Head
 	// OnTarget takes each larger committed head, whether or not it is executed here.
@@ -164,7 +166,7 @@ func (c *Committer) AddBatches(batches []*ledger.Batch) {
 func (c *Committer) CosignPending() {
 	for _, pending := range slices.Clone(c.pending) {
 		if pending.own != nil || pending.Size <= c.GetTargetSize() || pending.Seal.Slot == 0 ||
-			!c.MayVote() || pending.Seal.Epoch != c.GetChain().Epoch() {
+			!c.MayVote() || pending.Size > c.GetSignableSize() || pending.Seal.Epoch != c.GetChain().Epoch() {
 			continue
 		}
 		pending.own = &peermsg.Cosign{Size: pending.Size, Signature: schema.Sign(c.Keys.Signing, c.buildMessage(pending))}
@@ -254,6 +256,17 @@ func (c *Committer) ListPendingTrees() []schema.Tree {
 func (c *Committer) IsPending(tree schema.Tree) bool {
 	pending := c.findPending(tree.Size)
 	return pending != nil && pending.Tree == tree
+}
+
+// FindView returns the state at tree if that is the committed head or a pending batch, and otherwise nil.
+func (c *Committer) FindView(tree schema.Tree) *state.View {
+	if c.head != nil && c.head.Tree == tree {
+		return c.view
+	}
+	if c.IsPending(tree) {
+		return c.findPending(tree.Size).view
+	}
+	return nil
 }
 
 // GetNewestCosigned returns the head with the latest cosignature of member, unverified, or nil.

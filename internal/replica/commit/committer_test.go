@@ -1,6 +1,7 @@
 package commit_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -27,7 +28,8 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{Replica: envtest.NewReplica(t), mayVote: true}
 	f.committer.Init(commit.Config{
 		Env: f.Env, Keys: f.Keys, Peers: &f.Peers, Executor: f,
-		MayVote: func() bool { return f.mayVote }, GetCatchUpGoal: func() *schema.Head { return nil },
+		GetSignableSize: func() int64 { return math.MaxInt64 },
+		MayVote:         func() bool { return f.mayVote }, GetCatchUpGoal: func() *schema.Head { return nil },
 		OnTarget: func(head *schema.Head) { f.target = head },
 		OnCommit: func(head *schema.Head, _ []*state.View) { f.committed = head },
 	}, f.Stored)

@@ -17,6 +17,26 @@ type Record struct {
 	Promise Promise
 	// UnknownSize is set if a loss of data has also lost the size of the log.
 	UnknownSize UnknownSize
+	// Confirmed is nil before state version 5.
+	Confirmed *ConfirmedControl
+}
+
+// ConfirmedControl is at least as late as the control record of each batch that the member has signed anything for.
+type ConfirmedControl struct {
+	StoredControl
+	// Reports are those of more than f members, unless the member has confirmed the record without them.
+	Reports []schema.ControlReport
+}
+
+// Wire implements the stored encoding.
+func (m *ConfirmedControl) Wire(c *wire.Codec) {
+	if c.Decoding() {
+		m.Record = new(schema.ControlRecord)
+	}
+	m.Record.Wire(c)
+	wire.Uint64(c, &m.Generation)
+	wire.Int64(c, &m.Size)
+	wire.List(c, &m.Reports, schema.MaxMembers)
 }
 
 // StoredControl is the latest control record that the member has executed.
@@ -62,6 +82,7 @@ func (r *Record) Wire(c *wire.Codec) {
 	r.UnknownSize.Key.Wire(c)
 	wire.Uint64(c, &r.UnknownSize.Generation)
 	wire.MarkedList(c, &r.Promise.Plans, "\xff", func() { wire.List(c, &r.Promise.Plans, schema.MaxRecoveryMemberLists) })
+	wire.Extension(c, &r.Confirmed, wire.Optional)
 }
 
 // LoadRecord reads the Record of the Store. That stays zero if the file is absent, or with an error.

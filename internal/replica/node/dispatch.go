@@ -57,6 +57,8 @@ func (n *Node) dispatchWithinGeneration(from *peers.Peer, message peermsg.Messag
 		n.publisher.ReceiveStoredSize(from.ID, message.Size)
 	case *peermsg.Cosign:
 		n.committer.ReceiveCosign(from, message)
+	case *peermsg.ControlReport:
+		n.stopOnError(n.recovery.ReceiveControlReport(schema.ControlReport{Member: from.ID, Size: message.Size, Signature: message.Signature}))
 	case *peermsg.Forward:
 		n.proposer.ReceiveForward(from.ID, message)
 	case *peermsg.Bundle:

@@ -34,7 +34,7 @@ func (n *Node) handleExecuted(batch *ordering.Batch, executed *ledger.Batch) {
 }
 
 func (n *Node) handleAppended(batches []*ledger.Batch) {
-	if n.stopOnError(n.recovery.StoreControl()) {
+	if n.stopOnError(n.recovery.StoreControl()) || n.stopOnError(n.recovery.ObserveBatches(batches)) {
 		return
 	}
 	n.proposer.ObserveExecution(n.executor.GetSlot())
@@ -44,6 +44,14 @@ func (n *Node) handleAppended(batches []*ledger.Batch) {
 	}
 	n.committer.AddBatches(batches)
 	n.signer.ObserveAppend()
+}
+
+// handleControlConfirmed defers its work, since a confirmation may occur within an append or a commit.
+func (n *Node) handleControlConfirmed() {
+	n.scheduler.After(0, func() {
+		n.committer.CosignPending()
+		n.signer.ObserveAppend()
+	})
 }
 
 // handleProgress runs whenever the replica may have become able to fetch or to vote.
@@ -61,6 +69,9 @@ func (n *Node) handleTarget(target *schema.Head) {
 
 // handleCommit makes the link of a boundary durable before any client sees its head.
 func (n *Node) handleCommit(head *schema.Head, views []*state.View) {
+	if n.stopOnError(n.recovery.ObserveCommit(n.committer.GetView())) {
+		return
+	}
 	n.syncer.ObserveCommit(views)
 	n.executor.ObserveCommit(head.Seal.Slot)
 	n.publisher.ObserveCommit(head)

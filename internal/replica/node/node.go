@@ -158,7 +158,7 @@ func (n *Node) Start() {
 	if n.isKeyChainStale {
 		n.openFailure = cmp.Or(n.openFailure, n.keys.WriteChain(n.chain))
 	}
-	n.openFailure = cmp.Or(n.openFailure, n.recovery.StoreControl()) // a crash may have followed an append
+	n.openFailure = cmp.Or(n.openFailure, n.recovery.Start())
 	n.adoptChain()
 	n.committer.Start()
 	n.consensus.ReportStoredCheckpoint()
@@ -212,6 +212,9 @@ func (n *Node) runPollTasks() {
 	n.startup.repeatHellos()
 	n.recovery.Continue()
 	n.consensus.Reconcile()
+	if n.stopOnError(n.recovery.RepeatControlReport()) {
+		return
+	}
 	n.committer.RepeatCosignature()
 	n.publisher.RefreshCheckpoint()
 	n.revocations.ConfirmCurrency()

@@ -46,7 +46,7 @@ func (n *Node) wireLifecycle(shared env.Env) {
 	n.recovery.Init(recovery.Config{
 		Env: shared, Keys: n.keys, Executor: &n.executor, Committer: &n.committer, LegacyRecords: n.legacyRecords,
 		GetLargestLog: n.sizeMarks.getLargestLog, MayAppend: n.mayAppend, FetchTree: n.syncer.FetchTree, OnPromised: n.consensus.Reconcile,
-		LacksUnexpiredTiles: n.syncer.LacksUnexpiredTiles,
+		LacksUnexpiredTiles: n.syncer.LacksUnexpiredTiles, Broadcast: n.peers.Broadcast, MayReport: n.mayVote, OnConfirmed: n.handleControlConfirmed,
 	})
 	n.loadBranchStatus()
 	n.renewer.Init(renewal.Config{
@@ -91,7 +91,7 @@ func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
 	n.committer.Init(commit.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor,
 		MayVote:        n.mayVote,
-		GetCatchUpGoal: n.syncer.GetGoal, OnTarget: n.handleTarget, OnCommit: n.handleCommit,
+		GetCatchUpGoal: n.syncer.GetGoal, GetSignableSize: n.recovery.GetSignableSize, OnTarget: n.handleTarget, OnCommit: n.handleCommit,
 	}, stored)
 	n.publisher.Init(commit.PublisherConfig{
 		Env: shared, Peers: &n.peers, Committer: &n.committer, Signer: &n.signer,
@@ -102,7 +102,7 @@ func (n *Node) wireCommit(shared env.Env, stored *ledger.Stored) {
 func (n *Node) wireSigning(shared env.Env, stored *ledger.Stored) {
 	n.signer.Init(signing.Config{
 		Env: shared, Keys: n.keys, Peers: &n.peers, Executor: &n.executor, Committer: &n.committer, CoreCount: n.config.CoreCount,
-		IsPromised: n.recovery.IsPromised, IsBusy: n.frontend.IsBusy, OnHeadSigned: n.publisher.ObserveSigned,
+		IsPromised: n.recovery.IsPromised, GetSignableSize: n.recovery.GetSignableSize, IsBusy: n.frontend.IsBusy, OnHeadSigned: n.publisher.ObserveSigned,
 	})
 	n.signer.RecordBatches(stored.Batches)
 	shared.Scheduler = n.config.Scheduler // the CRLs are also served after a failure

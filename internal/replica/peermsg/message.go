@@ -26,7 +26,7 @@ var Messages = wire.NewUnion(map[uint8]Message{
 	8: &Consensus{}, 9: &Signing{}, 80: &RSASigning{}, 10: &Freshness{}, 70: &LivenessV3{}, 71: &Liveness{},
 	11: &FetchEntries{}, 12: &Entries{}, 13: &FetchSnapshot{}, 14: &SnapshotPart{}, 15: &FetchTiles{}, 16: &Tiles{},
 	17: &Published{}, 18: &Fragment{}, 19: &FetchStoredSnapshot{}, 20: &FetchEvidence{}, 21: &Evidence{},
-	90: &StoreCheckpoint{}, 91: &CheckpointStored{},
+	90: &StoreCheckpoint{}, 91: &CheckpointStored{}, 95: &ControlReport{},
 })
 
 // Limits of one message.
@@ -141,6 +141,18 @@ type Published struct{ Head schema.Head }
 
 // Wire implements wire.Message.
 func (m *Published) Wire(c *wire.Codec) { m.Head.Wire(c) }
+
+// ControlReport is the sender's schema.ControlReport of the record that is in force at Size. It needs state version 5.
+type ControlReport struct {
+	Size      int64
+	Signature schema.Signature
+}
+
+// Wire implements wire.Message.
+func (m *ControlReport) Wire(c *wire.Codec) {
+	wire.Int64(c, &m.Size)
+	m.Signature.Wire(c)
+}
 
 // StoreCheckpoint asks for a CheckpointStored of at least the size of Head, which has an origin signature. It needs state version 5.
 type StoreCheckpoint struct{ Head schema.Head }

@@ -7,7 +7,10 @@ import (
 
 // StoreControl makes the control record of the executed state durable, if that is later than the stored one. It must
 // precede the cosignatures and shares of each batch, and an error must stop the replica.
-func (p *Participant) StoreControl() error {
+func (p *Participant) StoreControl() error { return p.storeControl(false) }
+
+// storeControl confirms a new record without reports if confirmsRecord is set, or if the generation has no confirmed one.
+func (p *Participant) storeControl(confirmsRecord bool) error {
 	view, record := p.Executor.GetView(), p.Keys.Record
 	stored, generation := &record.Control, p.GetChain().Generation()
 	if !p.isApplied(view) {
@@ -18,6 +21,9 @@ func (p *Participant) StoreControl() error {
 	if isLater && view.GetControlVersion() != p.observedControl {
 		if control := view.BuildControl(); stored.Record == nil || stored.Generation < generation || !control.Equal(stored.Record) {
 			*stored = keystore.StoredControl{Record: control, Generation: generation, Size: view.LogSize()}
+			if control.HasReports() && (confirmsRecord || p.getConfirmed() == nil) {
+				record.Confirmed = &keystore.ConfirmedControl{StoredControl: *stored}
+			}
 			if err := p.Keys.SetRecord(record); err != nil {
 				return err
 			}

@@ -10,7 +10,8 @@
 //
 // Invariants:
 //   - A member stores a control record before it cosigns the batch that changes it, and signs no plan with an earlier one.
-//     From state version 5 on, a later one needs the reports of more than f members, or of the one that the admins name.
+//     From state version 5 on, it may drop a record that it has not confirmed, unless the kept tree has that. A later one needs
+//     the reports of more than f members, or of the one that the admins name.
 //   - It signs a plan only if its log has never exceeded the plan's maximum size. Any two quorums share a correct member,
 //     so no committed head exceeds that size, and a lossless plan keeps every committed head.
 //   - It signs each generation once, in ascending order, and only on the latest epoch of its stored chain.

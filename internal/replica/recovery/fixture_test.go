@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/log/ledger"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/replica/recovery"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/envtest"
@@ -31,6 +32,8 @@ type fixture struct {
 	pendingTrees []schema.Tree
 	largestLog   keystore.SizeMark
 	fetchedTrees []schema.Tree
+	views        map[schema.Tree]*state.View
+	sent         []peermsg.Message
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -38,6 +41,7 @@ func newFixture(t *testing.T) *fixture {
 	testutil.Must(keystore.Create(f.keyDirectory, rand.Reader))
 	f.chain, f.view, f.head = f.Source.GetChain(), f.Replica.GetView(), f.Source.GetHead()
 	f.target, f.largestLog = f.head, keystore.SizeMark{Size: f.head.Size, Root: f.head.Root}
+	f.views = map[schema.Tree]*state.View{f.head.Tree: f.view}
 	f.restart()
 	return f
 }
@@ -54,8 +58,9 @@ func (f *fixture) restart() {
 		GetLargestLog: func() keystore.SizeMark { return f.largestLog }, MayAppend: func() bool { return true },
 		LacksUnexpiredTiles: func() bool { return false },
 		FetchTree:           func(tree schema.Tree) { f.fetchedTrees = append(f.fetchedTrees, tree) },
+		Broadcast:           func(message peermsg.Message) { f.sent = append(f.sent, message) }, MayReport: func() bool { return true }, OnConfirmed: func() {},
 	})
-	f.RequireNoError(f.StoreControl())
+	f.RequireNoError(f.Start())
 }
 
 func (f *fixture) GetSize() int64                  { return f.view.LogSize() }
@@ -63,6 +68,8 @@ func (f *fixture) GetView() *state.View            { return f.view }
 func (f *fixture) GetHead() *schema.Head           { return f.head }
 func (f *fixture) GetTarget() *schema.Head         { return f.target }
 func (f *fixture) ListPendingTrees() []schema.Tree { return f.pendingTrees }
+
+func (f *fixture) FindView(tree schema.Tree) *state.View { return f.views[tree] }
 
 func (f *fixture) ModifyLedger(job func() ([]*ledger.Batch, error), observe func([]*ledger.Batch)) {
 	batches := testutil.Must(job())
@@ -73,7 +80,9 @@ func (f *fixture) ModifyLedger(job func() ([]*ledger.Batch, error), observe func
 func (f *fixture) observeBatch(batch *ledger.Batch) {
 	f.view = batch.View
 	f.largestLog = keystore.SizeMark{Generation: f.view.Seal().Generation, Size: batch.Tree.Size, Root: batch.Tree.Root}
+	f.views[batch.Tree] = batch.View
 	f.RequireNoError(f.StoreControl())
+	f.RequireNoError(f.ObserveBatches([]*ledger.Batch{batch}))
 }
 
 // executeSource executes what the Source has published since, without its head or its links.

@@ -5,6 +5,7 @@ import (
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/env"
 	"github.com/lomafreight/septet/internal/replica/keystore"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
@@ -25,6 +26,7 @@ type Config struct {
 		GetHead() *schema.Head
 		GetTarget() *schema.Head
 		ListPendingTrees() []schema.Tree
+		FindView(schema.Tree) *state.View
 	}
 	// LegacyRecords is not nil.
 	LegacyRecords *LegacyRecords
@@ -38,6 +40,11 @@ type Config struct {
 	LacksUnexpiredTiles func() bool
 	// OnPromised is called once MayVote has become false, before the signature is returned.
 	OnPromised func()
+	// Broadcast sends a message to every peer, and MayReport says whether the replica may sign a control report for them.
+	Broadcast func(peermsg.Message)
+	MayReport func() bool
+	// OnConfirmed is called when GetSignableSize has grown without an append. It must not call the Participant before it returns.
+	OnConfirmed func()
 }
 
 // A Participant signs and applies recoveries.
@@ -49,16 +56,28 @@ type Participant struct {
 	observedControl state.ControlVersion
 	// legacyControl is nil once the stored control record covers the files of state version 3.
 	legacyControl *keystore.LegacyControl
+	confirmation
 }
 
 // Init must precede all other calls.
 func (p *Participant) Init(config Config) {
 	p.Config = config
+	p.earlyReports = map[schema.MemberID][]schema.ControlReport{}
 	legacy, err := p.Keys.ReadLegacyControl()
 	if err != nil {
 		p.Logger.Warn("continuing without a part of the control record of an earlier release", "error", err)
 	}
 	p.legacyControl = &legacy
+}
+
+// Start stores what a crash after an append has left unstored, and finds the record that awaits its confirmation.
+// An error must stop the replica.
+func (p *Participant) Start() error {
+	// With a stale record, the member cannot tell what it has signed, so it binds itself to the executed one.
+	if err := p.storeControl(true); err != nil {
+		return err
+	}
+	return p.examineView(p.Executor.GetView())
 }
 
 // GetPhase returns the current phase.

@@ -125,9 +125,16 @@ func (p *Participant) checkKept(proof *schema.TreeProof) *schema.Refusal {
 	return nil
 }
 
-// checkControl refuses a plan that undoes a change of the control record, or with which the cluster could not sign.
+// checkControl refuses a plan that undoes a change of the control record that is kept or may be committed, or with which the cluster could not sign.
 func (p *Participant) checkControl(call *protocol.SignRecovery, self schema.MemberID) *schema.Refusal {
 	chain, plan, own := p.GetChain(), &call.Plan, p.getControl()
+	// The member's log shows that no record but own is in force from own.Size to knownSize.
+	knownSize := p.Executor.GetSize()
+	if plan.ControlSize < own.Size && !plan.Control.Equal(own.Record) {
+		if floor := p.findFloor(plan.Kept); floor != nil {
+			own, knownSize = floor.StoredControl, min(knownSize, max(floor.Size, plan.Kept.Size))
+		}
+	}
 	if err := chain.CheckPlanApprovals(plan, &own.Record.Admins, call.Approvals); err != nil {
 		return schema.Refuse(schema.Unauthorized, "recovery: the admins that %s has seen in force at size %d must sign: %v", p.Name, own.Size, err)
 	}
@@ -147,15 +154,15 @@ func (p *Participant) checkControl(call *protocol.SignRecovery, self schema.Memb
 	case plan.Control.Equal(own.Record):
 		return nil
 	default:
-		return p.checkLaterControl(call, own.Record)
+		return p.checkLaterControl(call, own.Record, knownSize)
 	}
 }
 
 // checkLaterControl refuses a control record other than own, unless a later log has it. Before state version 4, own may
 // be a merger of several files, and so differ from the record of the same log at another member.
-func (p *Participant) checkLaterControl(call *protocol.SignRecovery, own *schema.ControlRecord) *schema.Refusal {
+func (p *Participant) checkLaterControl(call *protocol.SignRecovery, own *schema.ControlRecord, knownSize int64) *schema.Refusal {
 	plan, view := &call.Plan, p.Executor.GetView()
-	if state.GetRules(own.Parameters.StateVersion).RecoversByLink && p.isApplied(view) && plan.ControlSize <= view.LogSize() {
+	if state.GetRules(own.Parameters.StateVersion).RecoversByLink && p.isApplied(view) && plan.ControlSize <= knownSize {
 		return schema.Refuse(schema.Conflict, "the log of %s has another control record at size %d; create another recovery", p.Name, plan.ControlSize)
 	}
 	if err := p.GetChain().VerifyControlProof(plan, call.ControlReports); err != nil && (own.HasReports() || plan.Control.HasReports()) {

@@ -118,6 +118,7 @@ func TestLossDoesNotUndoAChangeOfTheControlRecord(t *testing.T) {
 	f.Source.Execute(f.Source.Sign("admin", &schema.SetAdmins{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(verifytest.DeriveKey("successor"))}}}))
 	f.Source.Publish()
 	f.executeSource()
+	f.receiveControlReports(f.Source.GetHead().Tree, 2, 3)
 	f.view = keptView // the data directory is restored from a mirror
 	f.restart()
 

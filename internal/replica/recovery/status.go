@@ -11,18 +11,21 @@ import (
 
 // Prepare answers a PrepareRecovery. It starts to fetch the call's tree if the proof is valid, and otherwise ignores it.
 func (p *Participant) Prepare(call *protocol.PrepareRecovery) *protocol.RecoveryStatus {
+	var floor *protocol.ControlFloor
 	if call.Kept != nil && p.checkKept(call.Kept) == nil {
 		p.fetchKept(call.Kept)
+		floor = p.describeFloor(call.Kept.Tree)
 	}
 	chain, control, largest := p.GetChain(), p.getControl(), p.getLargestLog()
 	status := &protocol.RecoveryStatus{
 		Phase: p.GetPhase(), Epoch: chain.Epoch(), Generation: chain.Generation(), SignedGeneration: p.Keys.Record.Promise.Generation,
 		LearnerNonce: p.Keys.GetLearnerMark(), ExecutedSize: largest.Size, IsExecutedSizeKnown: p.isExecutedSizeKnown(), ExecutedTime: largest.PeakSealTime,
 		Report: p.signReport(largest.GetTree()), LogSize: p.Executor.GetSize(), LacksTiles: p.LacksUnexpiredTiles(), SizeBeforeGap: p.Ledger.Log.FindSizeBeforeGap(),
-		Head: p.Committer.GetHead(), Control: *control.Record, ControlSize: control.Size, PromisedMembers: p.listPromisedMembers(),
+		Head: p.Committer.GetHead(), Control: *control.Record, ControlSize: control.Size, PromisedMembers: p.listPromisedMembers(), Floor: floor,
 	}
-	if member := chain.Latest().ByKey(schema.PublicKeyOf(p.Keys.Signing)); member != nil && control.Record.HasReports() {
-		status.ControlSignature = schema.Sign(p.Keys.Signing, status.GetControlReport(member.ID).Message(chain.GetSigningDomain(), control.Record))
+	if control.Record.HasReports() {
+		report, _ := p.signControlReport(control.Record, control.Size)
+		status.ControlSignature = report.Signature
 	}
 	if p.IsPromised() {
 		status.PromisedPlans = p.Keys.Record.Promise.Plans
@@ -31,6 +34,18 @@ func (p *Participant) Prepare(call *protocol.PrepareRecovery) *protocol.Recovery
 		status.AwaitedHead = target
 	}
 	return status
+}
+
+func (p *Participant) describeFloor(kept schema.Tree) *protocol.ControlFloor {
+	found := p.findFloor(kept)
+	if found == nil {
+		return nil
+	}
+	floor := &protocol.ControlFloor{Control: *found.Record, Size: found.Size, Reports: slices.Clone(found.Reports)}
+	if report, isMember := p.signControlReport(found.Record, found.Size); isMember {
+		floor.Reports = append(floor.Reports, report)
+	}
+	return floor
 }
 
 func (p *Participant) fetchKept(proof *schema.TreeProof) {

@@ -31,7 +31,7 @@ func (s *Signer) newRSAIssuer() *rsaissuer.Issuer {
 		Send: func(to schema.MemberID, payload []byte) {
 			s.Peers.SendOn(transport.LaneBulk, to, &peermsg.RSASigning{Payload: payload})
 		},
-		IsAvailable: func(index int64) bool { return !s.IsPromised() && index < s.Executor.GetSize() },
+		IsAvailable: func(index int64) bool { return !s.IsPromised() && index < s.GetSignableSize() },
 		LoadMessage: s.loadRSAMessage,
 	})
 }

@@ -56,6 +56,8 @@ type Config struct {
 	}
 	// IsPromised reports whether the replica has signed a recovery, and so releases no share.
 	IsPromised func() bool
+	// GetSignableSize returns the size of the log for which it releases shares. ObserveAppend must follow its growth.
+	GetSignableSize func() int64
 	// IsBusy reports whether other requests have a backlog, to which RSA signatures then yield.
 	IsBusy func() bool
 	// CoreCount bounds the workers for RSA shares.
@@ -138,7 +140,7 @@ func (s *Signer) newIssuer() *issuer.Issuer {
 		Self: s.Peers.GetSelf(), Scheduler: s.Scheduler, Random: s.Random,
 		Send: s.sendPayload,
 		IsAvailable: func(target issuer.Target) bool {
-			size := s.Executor.GetSize()
+			size := s.GetSignableSize()
 			return !s.IsPromised() && (target.Index < size || target.Kind == issuer.Head && target.Index == size)
 		},
 		LoadMessage:   func(target issuer.Target) (issuer.Content, error) { return s.loadMessage(origin, target) },

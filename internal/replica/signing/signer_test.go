@@ -17,7 +17,7 @@ func (testCommitter) SetCosignObserver(func(schema.MemberID, int64)) {}
 
 func newSigner(t *testing.T) (*Signer, *envtest.Replica) {
 	signer, replica := new(Signer), envtest.NewReplica(t)
-	signer.Init(Config{Env: replica.Env, Keys: replica.Keys, Peers: &replica.Peers, Executor: replica, Committer: testCommitter{replica}})
+	signer.Init(Config{Env: replica.Env, Keys: replica.Keys, Peers: &replica.Peers, Executor: replica, Committer: testCommitter{replica}, GetSignableSize: replica.GetSize})
 	signer.RecordBatches(replica.Stored.Batches)
 	return signer, replica
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -135,21 +134,6 @@ func (e *episode) issueProbeCertificate(ctx context.Context) (*schema.Receipt, e
 	return certificate.Receipt, nil
 }
 
-var controlAdvicePattern = regexp.MustCompile(`--control-from (r[0-9]+)`)
-
-// planRecovery runs septet recover with arguments, and again with --control-from if its error names a member for that. A revocation
-// that fewer than three participants had executed at the outage causes that error. See journal/revocations-after-a-loss.md.
-func (e *episode) planRecovery(ctx context.Context, arguments []string) error {
-	_, err := e.runCommand(ctx, arguments...)
-	if err == nil {
-		return nil
-	}
-	if advice := controlAdvicePattern.FindStringSubmatch(err.Error()); advice != nil {
-		_, err = e.runCommand(ctx, append(slices.Clone(arguments), "--control-from", advice[1])...)
-	}
-	return err
-}
-
 // signRecovery follows docs/runbooks/recovery.md up to the submission. If members are abandoned, the
 // command must first refuse without each of the flags that accept a loss.
 func (e *episode) signRecovery(ctx context.Context, receipts []*schema.Receipt, abandoned []string) (requestPath string, keptSize int64, err error) {
@@ -169,13 +153,13 @@ func (e *episode) signRecovery(ctx context.Context, receipts []*schema.Receipt, 
 	}
 	if len(abandoned) > 0 {
 		for _, flag := range [][]string{{"--abandon", strings.Join(abandoned, ",")}, {"--accept-loss"}} {
-			if err := e.planRecovery(ctx, arguments); err == nil || !strings.Contains(err.Error(), flag[0]) {
+			if _, err := e.runCommand(ctx, arguments...); err == nil || !strings.Contains(err.Error(), flag[0]) {
 				return "", 0, errors.Join(fmt.Errorf("septet recover did not ask for %s", flag[0]), err)
 			}
 			arguments = append(arguments, flag...)
 		}
 	}
-	if err := e.planRecovery(ctx, arguments); err != nil {
+	if _, err := e.runCommand(ctx, arguments...); err != nil {
 		return "", 0, err
 	}
 	var output []byte

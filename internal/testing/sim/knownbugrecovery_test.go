@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/lomafreight/septet/internal/planner"
 )
 
 // A recovery needs five signatures, also if the admins abandon the other two members.
@@ -17,10 +15,4 @@ func TestKnownBugOneLiarBlocksARecoveryWithFiveParticipants(t *testing.T) {
 	}
 	f.cluster.Lie(f.survivors[:1])
 	recoverCluster(t, f.cluster, acceptLoss(f.abandoned...))
-}
-
-// Nothing proves the decided change to the operator, who must take one member's word for it.
-func TestKnownBugUncommittedControlChangeBlocksARecovery(t *testing.T) {
-	cluster, _, _ := loseUncommittedAdminChange(t)
-	requireNoPlan(t, cluster, acceptLoss(cluster.Replicas[5:]...), planner.ControlNotConfirmed)
 }

@@ -357,38 +357,6 @@ func TestCosignerOfABoundaryProtectsTheNextEpoch(t *testing.T) {
 	}
 }
 
-// loseUncommittedAdminChange returns a cluster whose first five members run without their WALs. Only holder has executed a change of the admins.
-func loseUncommittedAdminChange(t *testing.T) (cluster *Cluster, workload *Workload, holder *Replica) {
-	cluster, workload = bootIdleCluster(t, schema.LatestStateVersion)
-	holder, participants := cluster.Replicas[0], cluster.Replicas[:5]
-	cluster.Network.Intercept = func(_, to *Replica, payload []byte) [][]byte {
-		if _, inner := decodePayload(payload); to != holder && isCommitMessage(inner) {
-			return nil
-		}
-		return [][]byte{payload}
-	}
-	workload.Submit(&schema.SetAdmins{Admins: schema.Admins{Threshold: 1, Keys: []schema.PublicKey{schema.PublicKeyOf(laterAdminKey)}}}, cluster.AdminKeys, nil)
-	require(t, cluster.RunFor(150*time.Millisecond))
-	for _, replica := range cluster.Replicas {
-		replica.LoseWAL()
-	}
-	cluster.Network.Intercept = nil
-	startAll(participants...)
-	return cluster, workload, holder
-}
-
-// Only one of five participants has executed a change of the admins, so nothing proves it to the operator.
-func TestControlRecordOfOneParticipantNeedsTheAdminsChoice(t *testing.T) {
-	cluster, workload, holder := loseUncommittedAdminChange(t)
-	options := acceptLoss(cluster.Replicas[5:]...)
-	requireNoPlan(t, cluster, options, planner.ControlNotConfirmed)
-	options.ControlMember, cluster.AdminKeys = holder.Name, append(cluster.AdminKeys, laterAdminKey)
-	request := planRecovery(t, cluster, options)
-	requireRefusal(t, editAndApprove(cluster, request, func(r *protocol.SignRecovery) { r.Plan.ControlSource = 0 }), "1 members report", cluster.Replicas[1:5]...)
-	submitRecovery(t, cluster, request)
-	requireRecovered(t, workload, 0)
-}
-
 func TestSignedLossKeepsARevocation(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
 	agent := startAgent(t, cluster, "h0")
