@@ -25,12 +25,27 @@ are not recorded, since they would evict revocations.
 
 The auditor indexes each repeated operation at the recovery entry, so `log search` and `host report` show it.
 
-**Limit.** The list has 16 KiB, since the plan must fit in one entry of 64 KiB. The revocation of a host with a name of 10 characters takes
-24 bytes, or 32 with a token. The list records from which index on it is complete, and the request names the rest as lost.
-Any operator can fill it with repeated revocations, which the request then shows. `state.TestKnownBugLossUndoesTheOldestOfVeryManyRevocations` has that remainder.
-To lift it, the record would hold the hash of older pages, members would keep those in their key directories, the planner would give them to every
-participant, and padding entries would log them. That needs two calls and an entry type, and was not built.
+**Pages.** The list has 16 KiB, since the plan must fit in one entry of 64 KiB. The revocation of a host with a name of 10 characters takes
+24 bytes, or 32 with a token, so [a loss undid all but the latest 500](bugs/recovery/loss-undoes-the-oldest-revocations.md). The list now moves its oldest elements to a hash chain of pages.
+
+| Option | Result |
+|---|---|
+| Members submit the pages as requests after the recovery | No change of the planner. But lookups would return revoked hosts meanwhile, and without a page the cluster could neither continue nor have told the admins. |
+| End every enrolment if the list is incomplete | Safe, and any operator could make a recovery cost the whole fleet. |
+| Pages only in the key directories | A member that joins by a snapshot would lack them. |
+| **Pages in the state and the key directories, which the first batch of the recovery logs** | Chosen. |
+
+A member stores the pages of a record before that record, so the signers of a link include a correct member that has them. The record authenticates them by hash.
+The planner fetches them, and states in the plan how far back they reach. A member signs only once it holds them all, and the planner supplies those that it lacks.
+One that has not signed and lacks a page does not pad its log, and catches up with the first head. A plan with a control source has no pages, since the admins see only the record's own list.
+
+**Limit.** The state keeps 384 pages, which one batch can hold. That is about 98,000 hosts, and more entries than a loss can have without a new root. Without a limit, an operator
+could fill every key directory. The request names whatever precedes the oldest page as lost: `state.TestRequestNamesTheRevocationsBeforeTheOldestPageAsLost`.
+An operator can still cause that, with 384 changes of a group that each exceed 8 KiB.
 The revocations by moves are not recorded, since the recovery returns the instance to the host that had it.
 
-**Cost.** Each batch with such an operation rewrites the record in every key directory, with one fsync, and 16 KiB of the state. A recovery link
+A repeated `SetGroup` that widens a grant also reaches a host key whose rotation the loss has undone, until the host repeats that. Repeating only the narrower part would not end this,
+since the operators would then repeat the rest, and it would cut hosts off from their services meanwhile. A key that has leaked needs `host revoke`, which is repeated.
+
+**Cost.** The pages take up to 3 MiB of the state and of each key directory, or 13 MiB with the longest grants. Each batch with such an operation rewrites the record in every key directory, with one fsync, and 16 KiB of the state. A recovery link
 grows by up to 16 KiB, and leaves that much less for extra roots. Each such batch also waits for the [confirmation](proving-the-control-record.md#confirmed-records) of its record.

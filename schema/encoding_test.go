@@ -55,7 +55,7 @@ var optionalFields = []string{
 	"Request.Path", "Issue.Options", "Register.Options", "Issue.AcceptsTerms", "CertificateEntry.Terms", "RootEntry.Root", "RevocationListEntry.Issuer",
 	"Deregister.KeepsInstance", "EndpointOptions.Labels", "Issue.Lifetime", "Grant.MaxLifetime", "ChangeMembership.AcceptsLogLoss", "Seal.Generation", "Request.Generation", "EpochLink.Recovery",
 	"Issue.UsesRSA", "Issue.ExtraNames", "Grant.Issuers", "Grant.DNSSuffixes", "Grant.CertifiesAddresses", "CertificateTerms.RSAIssuer", "RootEntry.Permitted",
-	"CertificateTerms.UsesQualifier", "Issue.LimitsBackdating", "Issue.IsExclusive", "RecoveryPlan.ControlSource",
+	"CertificateTerms.UsesQualifier", "Issue.LimitsBackdating", "Issue.IsExclusive", "RecoveryPlan.ControlSource", "RecoveryPlan.FirstRepeatedIndex",
 }
 
 // fillFields gives every exported field a distinct value, so a field that Wire omits or swaps shows.

@@ -12,7 +12,7 @@ import (
 const MaxEntryLength = 65535
 
 // An Entry is a leaf of the log: a *Genesis, *Seal, *CertificateEntry, *ChangeEntry, *RootEntry,
-// *RevocationListEntry, *BundleEntry, *RecoveryEntry, *PaddingEntry or *LostEpochsEntry. Its encoding is the format version, a type tag and the fields.
+// *RevocationListEntry, *BundleEntry, *RecoveryEntry, *HistoryPage, *PaddingEntry or *LostEpochsEntry. Its encoding is the format version, a type tag and the fields.
 type Entry interface {
 	Wire(*Codec)
 	isEntry()
@@ -23,7 +23,7 @@ const sealTag = 2
 // The tags are part of the log format: never renumber them.
 var entries = wire.NewUnion(map[uint8]Entry{
 	1: &Genesis{}, sealTag: &Seal{}, 3: &CertificateEntry{}, 4: &ChangeEntry{}, 5: &RootEntry{}, 6: &RevocationListEntry{}, 7: &BundleEntry{},
-	8: &PaddingEntry{}, 9: &LostEpochsEntry{}, 10: &RecoveryEntry{},
+	8: &PaddingEntry{}, 9: &LostEpochsEntry{}, 10: &RecoveryEntry{}, 11: &HistoryPage{},
 })
 
 func (*Genesis) isEntry()             {}
@@ -36,6 +36,7 @@ func (*BundleEntry) isEntry()         {}
 func (*PaddingEntry) isEntry()        {}
 func (*LostEpochsEntry) isEntry()     {}
 func (*RecoveryEntry) isEntry()       {}
+func (*HistoryPage) isEntry()         {}
 
 type versionedEntry struct{ entry Entry }
 

@@ -93,8 +93,10 @@ type RecoveryPlan struct {
 	// ControlSize is a log size at which Control was in force.
 	ControlSize int64 `json:"control_size"`
 	// ControlSource, unless 0, is the member on whose word the admins take Control. It needs state version 5.
-	ControlSource MemberID           `json:"control_source,omitempty"`
-	Learners      []RecoveredLearner `json:"learners"`
+	ControlSource MemberID `json:"control_source,omitempty"`
+	// FirstRepeatedIndex, unless 0, makes the recovery log the HistoryPages of Control back to that index, and repeat their revocations.
+	FirstRepeatedIndex int64              `json:"first_repeated_index,omitempty"`
+	Learners           []RecoveredLearner `json:"learners"`
 	// Abandoned holds the members that take no part. They do not delete entries that the recovery loses.
 	Abandoned []MemberID `json:"abandoned"`
 	// OtherMembers holds the members of earlier plans, if those differ from the ended epoch's and from Control. The link
@@ -104,6 +106,7 @@ type RecoveryPlan struct {
 
 // Wire implements the canonical encoding.
 func (p *RecoveryPlan) Wire(c *Codec) {
+	codeUnlessZero(c, &p.FirstRepeatedIndex, "\xfd", wire.Int64)
 	codeUnlessZero(c, &p.ControlSource, "\xfe", wire.Uint16)
 	c.Version(FormatVersion)
 	wire.Uint64(c, &p.Generation)
@@ -179,6 +182,8 @@ func (p *RecoveryPlan) Validate() error {
 		return invalid.Errorf("recovery has a control record of size %d, expected at most %d", p.ControlSize, p.GetMaxSize())
 	case p.ControlSource != 0 && (!p.AcceptsLoss() || !p.Control.HasReports()):
 		return invalid.Errorf("recovery takes its control record from member %d, which needs a loss and state version %d", p.ControlSource, reportedControlVersion)
+	case p.FirstRepeatedIndex != 0 && (!p.IsIndexLost(p.FirstRepeatedIndex) || !p.Control.HasReports() || p.ControlSource != 0):
+		return invalid.Errorf("recovery repeats the revocations from entry %d, which needs a lost entry, state version %d and no control source", p.FirstRepeatedIndex, reportedControlVersion)
 	case lostCount > MaxListedLoss && !p.ReplacesRoot:
 		return invalid.Errorf("recovery loses %d entries and keeps the root, expected at most the %d that a CRL lists", lostCount, MaxListedLoss)
 	}

@@ -46,6 +46,8 @@ func describeEntry(genesis schema.Hash, receipt *schema.Receipt, entry schema.En
 		d.Type, d.Issuance, d.Fields = "revocation list", &e.Issuance, e.Issuer
 	case *schema.BundleEntry:
 		d.Type, d.Fields = "bundle", e
+	case *schema.HistoryPage:
+		d.Type, d.Fields = "lost revocations", e
 	case *schema.PaddingEntry:
 		d.Type = "padding"
 	case *schema.LostEpochsEntry:

@@ -190,6 +190,9 @@ func describeRecovery(plan *schema.RecoveryPlan) string {
 		description, _ := describeOperation(operation)
 		lines = append(lines, "keep in force: "+description)
 	}
+	if plan.FirstRepeatedIndex != 0 {
+		lines = append(lines, fmt.Sprintf("repeat from the lost entries: every revocation from entry %d on, of which only the latest follow", plan.FirstRepeatedIndex))
+	}
 	for _, operation := range recorded.Repeated {
 		description, _ := describeOperation(operation)
 		lines = append(lines, "repeat from the lost entries: "+description)

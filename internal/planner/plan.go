@@ -129,6 +129,7 @@ func (p *Planner) buildDraft(s *survey, options *Options) (d draft) {
 	}
 	d.request = &protocol.SignRecovery{Plan: *plan, Kept: *held}
 	s.addControlProof(d.request, options.ControlMember)
+	d.warnings = append(d.warnings, p.selectHistoryPages(s, &d.request.Plan)...)
 	d.isOptimal = d.claimed == held && len(d.warnings) == 0 && len(s.listSigners(plan)) == len(s.selectMembers(func(m *member) bool { return !m.isAbandoned }))
 	return d
 }

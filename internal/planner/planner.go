@@ -71,11 +71,14 @@ type Planner struct {
 	failures map[string]Reply
 	// abandonedAddresses keep their failures during a Submit, which needs no answer from them.
 	abandonedAddresses []string
+	// pages holds the verified history pages, and pageSource is the member that has supplied the last.
+	pages      map[schema.HistoryPageID]*schema.HistoryPage
+	pageSource schema.MemberID
 }
 
 // New returns a Planner that has made no call yet.
 func New(config Config) *Planner {
-	p := &Planner{network: config.Network, timeout: config.Timeout, failures: map[string]Reply{}}
+	p := &Planner{network: config.Network, timeout: config.Timeout, failures: map[string]Reply{}, pages: map[schema.HistoryPageID]*schema.HistoryPage{}}
 	p.setChain(config.Chain)
 	for _, address := range config.Addresses {
 		p.addAddress(address)

@@ -140,11 +140,7 @@ func (p *Planner) checkPlanIsCurrent(s *survey, plan *schema.RecoveryPlan) *Erro
 func (p *Planner) requestSignatures(s *survey, request *protocol.SignRecovery, signatures map[schema.MemberID]schema.Cosignature) *Error {
 	hasSigned := func(m *member) bool { return signatures[m.ID].Member == m.ID }
 	asked := s.selectMembers(func(m *member) bool { return m.isParticipant() && !hasSigned(m) })
-	calls := make([]Call, len(asked))
-	for i, member := range asked {
-		calls[i] = Call{member.answeredAddress, request}
-	}
-	for i, reply := range p.callAll(calls) {
+	for i, reply := range p.sendSignRequests(s, asked, request) {
 		signature, err := getMessage[*protocol.RecoverySignature](reply)
 		if err == nil && signature.Member != asked[i].ID {
 			err = fmt.Errorf("its signature names the member ID %d, expected %d", signature.Member, asked[i].ID)

@@ -40,6 +40,8 @@ type keyState struct {
 	RequiredRotations []schema.MemberID
 	// AcceptsLogLoss is that of Pending.
 	AcceptsLogLoss bool
+	// pages are those that a recovery logs. They are not encoded.
+	pages []*schema.HistoryPage
 	// Revocations is nil without Rules.RepeatsLostRevocations. It is the only field with log indexes.
 	Revocations *revocationHistory
 }
@@ -171,7 +173,7 @@ func parseControl(control *schema.ControlRecord) (*keyState, error) {
 		err = errors.Join(checkControlMembers(control, &keys.Pending), control.Admins.Validate(), control.Parameters.Validate(), keys.checkRanges(), keys.checkExtraRoots())
 	}
 	if err == nil {
-		_, err = keys.Revocations.decodeRevocations()
+		_, err = decodeRevocations(keys.Revocations.getEncoded())
 	}
 	if err == nil {
 		err = keys.checkKeys(control)

@@ -35,6 +35,8 @@ var testLeafKey, _ = hex.DecodeString("3059301306072a8648ce3d020106082a8648ce3d0
 
 // A harness drives one Machine, and replays every batch on a second one and on a Replayer.
 type harness struct {
+	// pages are those of the last planRecovery.
+	pages []*schema.HistoryPage
 	testing.TB
 	genesis           *schema.Genesis
 	hash              schema.Hash

@@ -31,7 +31,7 @@ func ListLostChanges(plan *schema.RecoveryPlan) []string {
 	if err := wire.Unmarshal(plan.Control.KeyState, keys); err != nil {
 		return append(changes, fmt.Sprintf("any revocation or change of the roots, whose record this program cannot read: %v", err))
 	}
-	switch history := keys.Revocations; {
+	switch history := keys.Revocations.prependPages(plan, nil); {
 	case history == nil:
 		changes = append(changes, revocationsText)
 	case history.FirstIndex > plan.Kept.Size:

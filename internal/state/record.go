@@ -51,6 +51,7 @@ const (
 	kindForgottenPage recordKind = 49
 
 	kindRevocationHistory recordKind = 52
+	kindHistoryPage       recordKind = 53
 
 	kindKeyActivity recordKind = 56
 
@@ -103,6 +104,8 @@ func newRecord(kind recordKind) wire.Message {
 		return new(indexBlock)
 	case kindRevocationHistory:
 		return new(revocationHistory)
+	case kindHistoryPage:
+		return new(schema.HistoryPage)
 	case kindTransition:
 		return new(transition)
 	case kindRevokedHost:

@@ -17,19 +17,20 @@ type RecordedChanges struct {
 	InForce, Repeated []schema.Operation
 }
 
-// ReadRecordedChanges decodes the key state of plan.
-func ReadRecordedChanges(plan *schema.RecoveryPlan) (*RecordedChanges, error) {
+// ReadRecordedChanges decodes the key state of plan. Repeated has the operations of plan's pages only if the caller supplies those.
+func ReadRecordedChanges(plan *schema.RecoveryPlan, pages ...*schema.HistoryPage) (*RecordedChanges, error) {
 	keys := new(keyState)
 	if err := wire.Unmarshal(plan.Control.KeyState, keys); err != nil {
 		return nil, fmt.Errorf("key state: %w", err)
 	}
-	revocations, err := keys.Revocations.decodeRevocations()
+	history := keys.Revocations.prependPages(plan, pages)
+	revocations, err := decodeRevocations(history.getEncoded())
 	if err != nil {
 		return nil, err
 	}
 	changes := &RecordedChanges{Keys: keys.describeKeys(plan.Control.Authority), InForce: keys.listOperations(&plan.Control)}
 	for _, recorded := range revocations {
-		if keys.Revocations.isRepeated(&recorded, plan.Kept.Size) {
+		if history.isRepeated(&recorded, plan.Kept.Size) {
 			changes.Repeated = append(changes.Repeated, recorded.Operation)
 		}
 	}

@@ -24,12 +24,13 @@ type loss struct {
 }
 
 // CheckRecovery returns an error unless the next batch may be one of plan. It does not check the root of plan.Kept.
-func (v *View) CheckRecovery(plan *schema.RecoveryPlan) error {
-	_, err := v.parseRecovery(plan)
+// Pages is the result of LoadHistoryPages.
+func (v *View) CheckRecovery(plan *schema.RecoveryPlan, pages ...*schema.HistoryPage) error {
+	_, err := v.parseRecovery(plan, pages)
 	return err
 }
 
-func (v *View) parseRecovery(plan *schema.RecoveryPlan) (*keyState, error) {
+func (v *View) parseRecovery(plan *schema.RecoveryPlan, pages []*schema.HistoryPage) (*keyState, error) {
 	if err := plan.Validate(); err != nil {
 		return nil, err
 	}
@@ -39,12 +40,16 @@ func (v *View) parseRecovery(plan *schema.RecoveryPlan) (*keyState, error) {
 		return nil, fmt.Errorf("recovery %d pads from size %d to %d and ends epoch %d, but the log has size %d, epoch %d and generation %d",
 			plan.Generation, plan.Kept.Size, plan.GetStartSize(), plan.Epoch, v.logSize, v.seal.Epoch, v.seal.Generation)
 	}
-	return parseControl(&plan.Control)
+	keys, err := parseControl(&plan.Control)
+	if err == nil && isFirst {
+		keys.pages, err = LoadHistoryPages(plan, FindPagesIn(pages))
+	}
+	return keys, err
 }
 
 // ExecuteRecovery runs the next batch of plan, which CheckRecovery must accept. The last one ends at plan.GetStartSize.
-func (m *Machine) ExecuteRecovery(plan *schema.RecoveryPlan) *Result {
-	keys, err := m.view.parseRecovery(plan)
+func (m *Machine) ExecuteRecovery(plan *schema.RecoveryPlan, pages ...*schema.HistoryPage) *Result {
+	keys, err := m.view.parseRecovery(plan, pages)
 	if err != nil {
 		panic(fmt.Sprintf("state: execute an unchecked recovery: %v", err))
 	}
@@ -56,7 +61,7 @@ func (m *Machine) ExecuteRecovery(plan *schema.RecoveryPlan) *Result {
 func (t *transaction) replayBatch(batch *SealedBatch, seal *schema.Seal) {
 	switch entry := batch.entries[0].(type) {
 	case *schema.RecoveryEntry:
-		if keys, err := t.base.parseRecovery(&entry.Plan); err == nil {
+		if keys, err := t.base.parseRecovery(&entry.Plan, batch.ListLoggedPages()); err == nil {
 			t.runRecovery(&entry.Plan, keys)
 			return
 		}
@@ -71,7 +76,7 @@ func (t *transaction) replayBatch(batch *SealedBatch, seal *schema.Seal) {
 
 func (t *transaction) runRecovery(plan *schema.RecoveryPlan, keys *keyState) {
 	t.beginSlot(0, 0)
-	isLast := t.padLog(&schema.RecoveryEntry{Plan: *plan}, plan.GetStartSize())
+	isLast := t.padLog(&schema.RecoveryEntry{Plan: *plan}, plan.GetStartSize(), keys.pages...)
 	if t.seal.Generation != plan.Generation {
 		t.seal.Generation = plan.Generation
 		t.adoptPlan(plan, keys)
@@ -86,13 +91,16 @@ func (t *transaction) runRecovery(plan *schema.RecoveryPlan, keys *keyState) {
 	t.storeSingletons()
 }
 
-// padLog appends first and as much padding as fits in the batch. It reports whether the seal gives the log endSize entries.
-func (t *transaction) padLog(first schema.Entry, endSize int64) bool {
+// padLog appends first, pages and as much padding as fits in the batch. It reports whether the seal gives the log endSize entries.
+func (t *transaction) padLog(first schema.Entry, endSize int64, pages ...*schema.HistoryPage) bool {
 	batchEnd := min(endSize, t.base.logSize+MaxBatchEntries)
 	if batchEnd == endSize-1 {
 		batchEnd-- // the last batch needs two entries
 	}
 	t.appendEntry(first)
+	for _, page := range pages {
+		t.appendEntry(page)
+	}
 	for t.getNextIndex() < batchEnd-1 {
 		t.appendEntry(&schema.PaddingEntry{})
 	}
@@ -113,7 +121,7 @@ func (t *transaction) adoptPlan(plan *schema.RecoveryPlan, keys *keyState) {
 		t.adoptRoots(keys)
 		t.adoptRSAStatuses(keys)
 		t.adoptSharing(keys)
-		t.adoptRevocations(plan, keys.Revocations)
+		t.adoptRevocations(plan, keys.Revocations.prependPages(plan, keys.pages))
 	}
 	if plan.AcceptsLoss() {
 		t.cluster.Loss.KeptSize, t.cluster.Loss.LostSize = plan.Kept.Size, max(t.cluster.Loss.LostSize, plan.LostSize)

@@ -29,6 +29,10 @@ func (h *harness) planRecovery(dropped *harness) *schema.RecoveryPlan {
 	}
 	if dropped != h {
 		plan.LostSize, plan.LostTime = latest.LogSize(), max(seal.Time, latest.Seal().Time)
+		h.pages, _ = CollectHistoryPages(plan, plan.Kept.Size, FindPagesIn(slices.Collect(latest.ListHistoryPages())))
+		if len(h.pages) > 0 {
+			plan.FirstRepeatedIndex = max(h.pages[0].FirstIndex, plan.Kept.Size)
+		}
 		h.secrets, h.now = dropped.secrets, max(h.now, dropped.now)
 		for publicKey, key := range dropped.keys {
 			h.keys[publicKey] = key
@@ -41,8 +45,8 @@ func (h *harness) planRecovery(dropped *harness) *schema.RecoveryPlan {
 func (h *harness) executeRecoveryBatch(plan *schema.RecoveryPlan) {
 	h.Helper()
 	before := h.getView()
-	h.requireNoError(before.CheckRecovery(plan))
-	h.last = h.machine.ExecuteRecovery(plan)
+	h.requireNoError(before.CheckRecovery(plan, h.pages...))
+	h.last = h.machine.ExecuteRecovery(plan, h.pages...)
 	h.history = append(h.history, h.last.Entries)
 	requireEqual(h, "batch is within MaxBatchEntries", len(h.last.Entries) <= MaxBatchEntries, true)
 	_, err := h.follower.Replay(h.last.Entries, CheckSignatures)

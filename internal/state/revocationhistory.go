@@ -25,11 +25,14 @@ type revocationHistory struct {
 	FirstIndex int64
 	// Encoded has each element behind its length as a uint16, oldest first, so that an addition decodes nothing.
 	Encoded []byte
+	// LastPage has the elements before FirstIndex.
+	LastPage schema.HistoryPageID
 }
 
 func (h *revocationHistory) Wire(c *wire.Codec) {
 	wire.Int64(c, &h.FirstIndex)
 	c.Bytes(&h.Encoded, maxRevocationHistoryLength)
+	h.LastPage.Wire(c)
 }
 
 // A recordedRevocation is an operation, with what a recovery cannot read from an earlier state.
@@ -60,35 +63,42 @@ func loadRevocationHistory(records recordSource) *revocationHistory {
 	return history
 }
 
-// add evicts the oldest elements to make room. An element that exceeds the whole history is evicted itself.
-func (h *revocationHistory) add(added *recordedRevocation) {
+// appendElement may make h too long to store.
+func (h *revocationHistory) appendElement(added *recordedRevocation) {
 	encoded := wire.Marshal(added)
-	if len(encoded)+2 > maxRevocationHistoryLength {
-		h.FirstIndex, h.Encoded = added.Index+1, nil
-		return
-	}
 	h.Encoded = slices.Concat(h.Encoded, binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded)
-	for len(h.Encoded) > maxRevocationHistoryLength {
-		h.evictOldest()
-	}
 }
 
-// evictOldest reports whether h had an element. H may be nil.
+// measureFirstElement includes its length field. Without an element it returns a length that fits in no page.
+func measureFirstElement(encoded []byte) int {
+	if len(encoded) == 0 {
+		return math.MaxInt32
+	}
+	return 2 + int(binary.BigEndian.Uint16(encoded))
+}
+
+// evictOldest reports whether h had an element. It leaves a gap before h, which then follows no page. H may be nil.
 func (h *revocationHistory) evictOldest() bool {
 	if h == nil || len(h.Encoded) == 0 {
 		return false
 	}
 	h.FirstIndex = int64(binary.BigEndian.Uint64(h.Encoded[2:])) + 1
-	h.Encoded = h.Encoded[2+binary.BigEndian.Uint16(h.Encoded):]
+	h.Encoded = h.Encoded[measureFirstElement(h.Encoded):]
+	h.LastPage.Hash = schema.Hash{}
 	return true
 }
 
-// decodeRevocations returns an error for an element that add would not have written. H may be nil.
-func (h *revocationHistory) decodeRevocations() (revocations []recordedRevocation, err error) {
+// getEncoded returns nil if h is nil.
+func (h *revocationHistory) getEncoded() []byte {
 	if h == nil {
-		return nil, nil
+		return nil
 	}
-	for remaining := h.Encoded; len(remaining) > 0; {
+	return h.Encoded
+}
+
+// decodeRevocations returns an error for an element that addRevocation would not have written.
+func decodeRevocations(encoded []byte) (revocations []recordedRevocation, err error) {
+	for remaining := encoded; len(remaining) > 0; {
 		if len(remaining) < 2 || len(remaining)-2 < int(binary.BigEndian.Uint16(remaining)) {
 			return nil, errors.New("the last revocation is truncated")
 		}
@@ -138,7 +148,7 @@ func (t *transaction) withRecording(operation schema.Operation, apply effect) ef
 	return func() {
 		apply()
 		history := loadRevocationHistory(t.records)
-		history.add(t.describeRevocation(operation))
+		t.addRevocation(history, t.describeRevocation(operation))
 		t.storeRevocationHistory(history)
 	}
 }
@@ -187,20 +197,27 @@ func (h *revocationHistory) isRepeated(recorded *recordedRevocation, keptSize in
 	return recorded.Index >= keptSize && (!isSetGroup || h.FirstIndex <= keptSize)
 }
 
-// adoptRevocations repeats the revocations of history that follow the kept tree of plan, and makes history the state's.
+// adoptRevocations repeats the revocations of history that follow the kept tree of plan, and adds them to the state's history.
 func (t *transaction) adoptRevocations(plan *schema.RecoveryPlan, history *revocationHistory) {
 	if history == nil || !t.rules.RepeatsLostRevocations {
 		return
 	}
-	revocations, _ := history.decodeRevocations() // parseControl has checked them
-	// A loss of unknown size may have gone beyond the padding, whose later indexes are used again.
-	adopted := &revocationHistory{FirstIndex: min(history.FirstIndex, plan.GetStartSize())}
+	revocations, _ := decodeRevocations(history.Encoded) // parseRecovery has checked them
+	adopted := loadRevocationHistory(t.records)
+	continuesKept := t.base.cluster.getRules().RepeatsLostRevocations && history.FirstIndex <= plan.Kept.Size
+	if !continuesKept {
+		t.deleteRecords(kindHistoryPage)
+		// A loss of unknown size may have gone beyond the padding, whose later indexes are used again.
+		adopted = &revocationHistory{FirstIndex: min(history.FirstIndex, plan.GetStartSize()), LastPage: schema.HistoryPageID{Number: adopted.LastPage.Number}}
+	}
 	for _, recorded := range revocations {
 		if history.isRepeated(&recorded, plan.Kept.Size) {
 			t.repeatRevocation(&recorded)
 		}
-		recorded.Index = min(recorded.Index, plan.GetMaxSize())
-		adopted.add(&recorded)
+		if !continuesKept || recorded.Index >= plan.Kept.Size {
+			recorded.Index = min(recorded.Index, plan.GetMaxSize())
+			t.addRevocation(adopted, &recorded)
+		}
 	}
 	t.storeRevocationHistory(adopted)
 	t.settleIncarnations()

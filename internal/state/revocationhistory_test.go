@@ -121,25 +121,15 @@ func loseHostRevocations(t *testing.T, hostCount int) (h *harness, names []strin
 	return h, names, changes
 }
 
-func TestLossKeepsTheRevocationsOf500Hosts(t *testing.T) {
+func TestLossKeepsTheRevocationsOf2000Hosts(t *testing.T) {
 	t.Parallel()
-	h, names, changes := loseHostRevocations(t, 500)
+	h, names, changes := loseHostRevocations(t, 2000)
 	requireEqual(t, "the request names lost revocations", strings.Contains(changes, revocationsText), false)
 	for _, name := range names {
 		record, _ := loadHost(h.getView().records, name)
 		requireEqual(t, name+" is revoked", record.Revoked, true)
 	}
-}
-
-// The control record has room for the latest 16 KiB of revocations.
-func TestKnownBugLossUndoesTheOldestOfVeryManyRevocations(t *testing.T) {
-	t.Parallel()
-	h, names, changes := loseHostRevocations(t, 800)
-	requireEqual(t, "the request names lost revocations", strings.Contains(changes, revocationsText+", before entry"), true)
-	h.refuse(schema.Unauthorized, "revoked", h.sign(names[len(names)-1], makeIssue("a", "")))
-	if record, _ := loadHost(h.getView().records, names[0]); record.Revoked {
-		t.Error("the first revocation has outlived the loss, so the bug is fixed: invert this test, and remove the known issue")
-	}
+	h.requireModelAgrees()
 }
 
 // The history lacks the deletion, so a repeated change would reach the hosts of the deleted group.
@@ -166,7 +156,9 @@ func TestLossGivesNoHostTheGrantOfALaterGroupOfTheSameName(t *testing.T) {
 			test.omitDeletion(dropped)
 			dropped.accept(dropped.signWebGrant("payments", "billing"), dropped.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
 			plan := h.planRecovery(dropped)
-			h.recoverFrom(dropped)
+			plan.FirstRepeatedIndex = 0 // as if no member had the pages
+			h.applyRecovery(plan)
+			h.resume()
 			issue := makeIssue("a", "")
 			issue.Name.Service = "payments"
 			h.refuse(schema.Unauthorized, "not granted service payments", h.sign("h1", issue))
@@ -189,9 +181,13 @@ func TestControlRecordWithAnInvalidRevocationIsRefused(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t)
 	for reason, edit := range map[string]func(*revocationHistory){
-		"truncated":         func(history *revocationHistory) { history.Encoded = []byte{0, 9, 1} },
-		"ends no authority": func(history *revocationHistory) { history.add(&recordedRevocation{Operation: &schema.RefreshShares{}}) },
-		"host name":         func(history *revocationHistory) { history.add(&recordedRevocation{Operation: &schema.RevokeHost{}}) },
+		"truncated": func(history *revocationHistory) { history.Encoded = []byte{0, 9, 1} },
+		"ends no authority": func(history *revocationHistory) {
+			history.appendElement(&recordedRevocation{Operation: &schema.RefreshShares{}})
+		},
+		"host name": func(history *revocationHistory) {
+			history.appendElement(&recordedRevocation{Operation: &schema.RevokeHost{}})
+		},
 	} {
 		control, keys := h.getView().BuildControl(), h.getView().buildKeyState(h.getView().records)
 		edit(keys.Revocations)

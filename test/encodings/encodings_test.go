@@ -57,12 +57,13 @@ var containers = []container{
 	{"a checkpoint's proof", pbft.MaxProofLength, []wire.Message{&schema.Head{}}},
 	{"HelloReply.NewestVote", 1024, []wire.Message{&pbft.Vote{}}},
 	{"a call", callLength, []wire.Message{
-		&names.SyncRequest{}, &protocol.OfferLinks{}, &protocol.PrepareRecovery{}, &protocol.SignRecovery{}, &protocol.HeartbeatColumn{},
+		&names.SyncRequest{}, &protocol.OfferLinks{}, &protocol.PrepareRecovery{}, &protocol.SignRecovery{}, &protocol.StoreHistoryPage{}, &protocol.HeartbeatColumn{},
 		&protocol.GetKeyAccounts{}, &protocol.RelayedSubmit{}, &state.SnapshotCursor{},
 	}},
 	{"a reply", replyLength, []wire.Message{
 		&names.SyncReply{}, &protocol.ChainReply{}, &protocol.ConsistencyReply{}, &protocol.RecoveriesReply{}, &protocol.RecoveryStatus{}, &protocol.Rejection{},
 	}},
+	{"a log entry", schema.MaxEntryLength, []wire.Message{&schema.HistoryPage{}}},
 	{"a request", schema.MaxRequestLength, []wire.Message{&schema.Request{}}},
 	{"Committed.Publication", replyLength, []wire.Message{&schema.Bundle{}}},
 	{"a datagram", heartbeat.MaxDatagramLength, []wire.Message{&protocol.DialProbe{}, &protocol.DialAnswer{}, &protocol.DialRequest{}, &protocol.DialResponse{}}},

@@ -225,6 +225,8 @@ def read_other_members(reader: Reader, epoch: int) -> Membership:
 
 def read_recovery(reader: Reader) -> Recovery:
     start = reader.offset
+    reader.read_fixed(8 if reader.read_marker(b"\xfd") else 0)  # first_repeated_index
+    reader.read_fixed(2 if reader.read_marker(b"\xfe") else 0)  # control_source
     reader.read_version()
     generation, parent, epoch, kept_size = (reader.read_integer(8) for _ in range(4))
     reader.read_fixed(32)  # root of the kept tree

@@ -215,7 +215,7 @@ func (a *Auditor) buildRepeatedRecords(batch *state.SealedBatch, view *state.Vie
 	if !isRecovery || view.Seal().Generation == a.view.Seal().Generation {
 		return nil
 	}
-	recorded, _ := state.ReadRecordedChanges(&entry.Plan) // The replay has decoded it.
+	recorded, _ := state.ReadRecordedChanges(&entry.Plan, batch.ListLoggedPages()...) // The replay has decoded it.
 	for _, operation := range recorded.Repeated {
 		record, _ := a.buildRecord(a.getSize(), &schema.ChangeEntry{Request: schema.Request{Operation: operation}}, view)
 		record.Signer = fmt.Sprint("recovery:", entry.Plan.Generation)

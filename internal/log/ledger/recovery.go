@@ -56,7 +56,7 @@ func (l *Ledger) truncateHeads(size int64, chain *verify.Chain) error {
 
 // ExecuteRecovery pads a log that has the kept tree of plan, or a part of its padding, to plan.GetStartSize. It returns the
 // last batches. After an error the Ledger must be opened again.
-func (l *Ledger) ExecuteRecovery(plan *schema.RecoveryPlan) (batches []*Batch, err error) {
+func (l *Ledger) ExecuteRecovery(plan *schema.RecoveryPlan, pages ...*schema.HistoryPage) (batches []*Batch, err error) {
 	if l.NeedsSnapshot() {
 		return nil, errors.New("the state cannot be rebuilt from the log, so the recovery needs a peer's snapshot")
 	}
@@ -64,10 +64,10 @@ func (l *Ledger) ExecuteRecovery(plan *schema.RecoveryPlan) (batches []*Batch, e
 		return nil, errors.Join(fmt.Errorf("the log of size %d lacks the tree of size %d that the recovery keeps", l.Log.Size(), plan.Kept.Size), err)
 	}
 	for l.Log.Size() < plan.GetStartSize() {
-		if err := l.machine.View().CheckRecovery(plan); err != nil {
+		if err := l.machine.View().CheckRecovery(plan, pages...); err != nil {
 			return nil, err
 		}
-		result := l.machine.ExecuteRecovery(plan)
+		result := l.machine.ExecuteRecovery(plan, pages...)
 		batch := &Batch{View: result.View}
 		if err := l.append(result.Entries, []*Batch{batch}); err != nil {
 			return nil, err

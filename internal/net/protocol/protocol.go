@@ -35,7 +35,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	6: &GetConsistency{}, 10: &Cancel{},
 	12: &Hedge{}, 13: &GetKeyAccounts{}, 14: &Run{},
 	16: &GetAttestation{}, 17: &GetCheckpoint{}, 18: &GetStateChunk{},
-	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{},
+	21: &GetRecoveries{}, 22: &PrepareRecovery{}, 23: &SignRecovery{}, 24: &OfferLinks{}, 25: &GetHistoryPage{}, 26: &StoreHistoryPage{},
 	32: &Heartbeat{}, 33: &GetRegistrations{}, 34: &HeartbeatColumn{}, 35: &GetRevocationList{}, 36: &GetRevocationPage{},
 	40: &RelayedSubmit{},
 	60: &GetGrant{}, 61: &GetFleetReport{}, 62: &GetRSASignature{},
@@ -43,7 +43,7 @@ var messages = wire.NewUnion(map[uint8]Message{
 	128: &Refused{}, 129: &ChainReply{}, 130: &StatusReply{}, 131: &Accepted{}, 132: &Committed{},
 	133: &SyncReply{}, 134: &ConsistencyReply{}, 137: &KeyAccountsReply{}, 138: &RunReply{},
 	144: &AttestationReply{}, 145: &CheckpointReply{}, 146: &StateChunkReply{},
-	150: &RecoveriesReply{}, 151: &RecoveryStatus{}, 152: &RecoverySignature{}, 154: &EpochReply{},
+	150: &RecoveriesReply{}, 151: &RecoveryStatus{}, 152: &RecoverySignature{}, 154: &EpochReply{}, 155: &HistoryPageReply{}, 156: &MissingHistoryPage{},
 	160: &HeartbeatReply{}, 161: &RegistrationsReply{}, 162: &LongRevocationList{}, 163: &RevocationPage{},
 	170: &SignedRefusal{}, 171: &Rejection{},
 	188: &GrantReply{}, 189: &RSASignature{},
@@ -144,7 +144,7 @@ type Cancel struct{}
 // Wire implements wire.Message.
 func (*Cancel) Wire(*wire.Codec) {}
 
-// Accepted says that a Submit is queued.
+// Accepted says that a Submit is queued, or that the page of a StoreHistoryPage is durable.
 type Accepted struct{}
 
 // Wire implements wire.Message. The duration is unused.

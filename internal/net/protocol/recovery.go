@@ -136,6 +136,30 @@ type RecoverySignature struct {
 	schema.Cosignature
 }
 
+// MissingHistoryPage answers a SignRecovery that the member would sign if it held the page, and the earlier ones, of the plan.
+type MissingHistoryPage struct{ ID schema.HistoryPageID }
+
+// Wire implements wire.Message.
+func (m *MissingHistoryPage) Wire(c *wire.Codec) { m.ID.Wire(c) }
+
+// GetHistoryPage asks for a page of the member's key directory. It needs neither enrolment nor a quorum.
+type GetHistoryPage struct{ ID schema.HistoryPageID }
+
+// Wire implements wire.Message.
+func (m *GetHistoryPage) Wire(c *wire.Codec) { m.ID.Wire(c) }
+
+// StoreHistoryPage gives a member the page of its last MissingHistoryPage. The reply is Accepted.
+type StoreHistoryPage struct{ Page schema.HistoryPage }
+
+// Wire implements wire.Message.
+func (m *StoreHistoryPage) Wire(c *wire.Codec) { m.Page.Wire(c) }
+
+// HistoryPageReply answers GetHistoryPage.
+type HistoryPageReply struct{ Page schema.HistoryPage }
+
+// Wire implements wire.Message.
+func (m *HistoryPageReply) Wire(c *wire.Codec) { m.Page.Wire(c) }
+
 // NewOffer returns as many of the first links as fit in one call.
 func NewOffer(links []schema.EpochLink) *OfferLinks {
 	const frameOverhead = 64

@@ -126,6 +126,10 @@ func (s *Session) dispatchCall(id uint64, call protocol.Message, reply func(prot
 			return refusal
 		}
 		reply(signature)
+	case *protocol.GetHistoryPage:
+		return n.recovery.ServeHistoryPage(call.ID, reply)
+	case *protocol.StoreHistoryPage:
+		return n.recovery.ReceiveHistoryPage(&call.Page, reply)
 	case *protocol.GetConsistency:
 		return s.proveConsistency(call, reply)
 	case *protocol.GetAttestation:

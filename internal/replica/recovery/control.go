@@ -21,6 +21,9 @@ func (p *Participant) storeControl(confirmsRecord bool) error {
 	if isLater && view.GetControlVersion() != p.observedControl {
 		if control := view.BuildControl(); stored.Record == nil || stored.Generation < generation || !control.Equal(stored.Record) {
 			*stored = keystore.StoredControl{Record: control, Generation: generation, Size: view.LogSize()}
+			if err := p.storeHistoryPages(view); err != nil {
+				return err
+			}
 			if control.HasReports() && (confirmsRecord || p.getConfirmed() == nil) {
 				record.Confirmed = &keystore.ConfirmedControl{StoredControl: *stored}
 			}

@@ -120,7 +120,7 @@ func (f *fixture) requireSignature(call *protocol.SignRecovery) {
 	if refusal != nil {
 		f.t.Fatalf("generation %d is refused: %v", call.Plan.Generation, refusal)
 	}
-	f.RequireNoError(f.chain.VerifyRecoverySignature(&call.Plan, signature.Cosignature))
+	f.RequireNoError(f.chain.VerifyRecoverySignature(&call.Plan, signature.(*protocol.RecoverySignature).Cosignature))
 }
 
 func (f *fixture) requireRefusal(call *protocol.SignRecovery, expected schema.RefusalCode, reason string) {

@@ -56,6 +56,10 @@ type Participant struct {
 	observedControl state.ControlVersion
 	// legacyControl is nil once the stored control record covers the files of state version 3.
 	legacyControl *keystore.LegacyControl
+	// lastStoredPage is that of the last view whose history pages this process has stored.
+	lastStoredPage schema.HistoryPageID
+	// awaitedPage is the last that an approved plan has needed and the key directory has lacked.
+	awaitedPage schema.HistoryPageID
 	confirmation
 }
 
@@ -147,7 +151,11 @@ func (p *Participant) padLog(plan *schema.RecoveryPlan) {
 	if !p.MayAppend() || p.Ledger.NeedsSnapshot() {
 		return
 	}
-	p.Executor.ModifyLedger(func() ([]*ledger.Batch, error) { return p.Ledger.ExecuteRecovery(plan) }, func([]*ledger.Batch) {
+	pages, err := state.LoadHistoryPages(plan, p.Keys.FindHistoryPage)
+	if err != nil && p.Executor.GetSize() == plan.Kept.Size { // It has not signed the plan, and catches up with the first head.
+		return
+	}
+	p.Executor.ModifyLedger(func() ([]*ledger.Batch, error) { return p.Ledger.ExecuteRecovery(plan, pages...) }, func([]*ledger.Batch) {
 		p.Logger.Warn("applied an admin recovery", "generation", plan.Generation, "kept_size", plan.Kept.Size, "size", plan.GetStartSize())
 	})
 }

@@ -13,7 +13,8 @@ import (
 )
 
 // Sign answers a SignRecovery. The promise is durable before the signature exists, and a repeated call returns the same one.
-func (p *Participant) Sign(call *protocol.SignRecovery) (*protocol.RecoverySignature, *schema.Refusal) {
+// The reply is a protocol.RecoverySignature or a protocol.MissingHistoryPage.
+func (p *Participant) Sign(call *protocol.SignRecovery) (protocol.Message, *schema.Refusal) {
 	plan := &call.Plan
 	if refusal := p.checkPlanFitsChain(call); refusal != nil {
 		return nil, refusal
@@ -25,6 +26,9 @@ func (p *Participant) Sign(call *protocol.SignRecovery) (*protocol.RecoverySigna
 	if p.Keys.Record.Promise.PlanDigest != plan.Digest() {
 		if refusal := p.checkNewPlan(call, self.ID); refusal != nil {
 			return nil, refusal
+		}
+		if reply, refusal := p.checkHistoryPages(plan); reply != nil || refusal != nil {
+			return reply, refusal
 		}
 		if err := p.storePromise(plan, call.Approvals); p.StopOnError(err) {
 			return nil, schema.Refuse(schema.Unavailable, "%s cannot store its promise: %v", p.Name, err)

@@ -21,7 +21,8 @@ const (
 	tagRevocationList
 	tagBundle
 	tagPadding
-	tagRecovery = 10
+	tagRecovery    = 10
+	tagHistoryPage = 11
 )
 
 // maxTreeSize is the documented limit of the log.
@@ -166,7 +167,9 @@ type entry struct {
 	request  *request
 	seal     seal
 	recovery *recoveryPlan
-	tbsHash  tlog.Hash
+	// revocations is the list of a history page.
+	revocations []byte
+	tbsHash     tlog.Hash
 	// listHashes holds the tbsHash of each CRL of a bundle entry.
 	listHashes []tlog.Hash
 	// root signs the entry. rootKey is set in a root entry, and otherwise unless root is 0.
@@ -190,6 +193,9 @@ func (d *decoder) readEntry() (e entry) {
 		e.rootKey = d.readKey()
 	case tagRecovery:
 		e.recovery = d.readRecoveryPlan()
+	case tagHistoryPage:
+		d.readFixed(8 + 32 + 8) // previous, first_index
+		e.revocations = d.readBytes(33792)
 	case tagRevocationList, tagPadding:
 	case tagBundle:
 		_, e.listHashes = d.readHash(), readList(d, 2, (*decoder).readHash)

@@ -22,10 +22,16 @@ type recoveryPlan struct {
 	parameters                   parameters
 	// revocations are those of the lost entries, which the first slot of the recovery repeats.
 	revocations []*request
+	// hasAllRevocations is set if those and the plan's pages lack none of the lost entries.
+	hasAllRevocations bool
 }
 
 func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	start := d.input
+	var firstRepeatedIndex int64
+	if d.readPrefix(0xfd) {
+		firstRepeatedIndex = d.readInt64()
+	}
 	if d.readPrefix(0xfe) {
 		d.readFixed(2) // control_source
 	}
@@ -35,7 +41,10 @@ func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	p.keptSize, _, p.lostSize, _, p.replacesRoot = d.readInt64(), d.readHash(), d.readInt64(), d.readInt64(), d.readPresence()
 	p.next, p.admins, p.parameters = d.readMembersAndAuthority(epoch+1), d.readAdmins(), d.readParameters()
 	_, keyState, _ := d.readFixed(2), &decoder{input: d.readBytes(32768)}, d.readInt64()
-	p.revocations = keyState.readRepeatedRevocations(p.keptSize)
+	if keyState.readVersion(); keyState.readPrefix(0xf9) {
+		p.hasAllRevocations = keyState.readInt64() <= p.keptSize || firstRepeatedIndex == p.keptSize
+		p.revocations = p.decodeRepeatedRevocations(keyState.readBytes(16384))
+	}
 	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2 + 32) })
 	readList(d, 64, func(d *decoder) []byte { return d.readFixed(2) })
 	p.others = readList(d, 2, func(d *decoder) *membership {
@@ -48,17 +57,13 @@ func (d *decoder) readRecoveryPlan() *recoveryPlan {
 	return p
 }
 
-// readRepeatedRevocations reads the start of a key state. The members have checked it, so it returns no error.
-func (d *decoder) readRepeatedRevocations(keptSize int64) (revocations []*request) {
-	if d.readVersion(); !d.readPrefix(0xf9) {
-		return nil
-	}
-	isComplete := d.readInt64() <= keptSize
-	for list := (&decoder{input: d.readBytes(16384)}); len(list.input) > 0 && list.err == nil; {
+// decodeRepeatedRevocations reads the list of a key state or of a page. The members have checked it, so it returns no error.
+func (p *recoveryPlan) decodeRepeatedRevocations(encoded []byte) (revocations []*request) {
+	for list := (&decoder{input: encoded}); len(list.input) > 0 && list.err == nil; {
 		element := &decoder{input: list.readFixed(int(list.readUnsigned(2)))}
 		r := &request{index: element.readInt64(), tag: element.readUnsigned(1)}
 		element.readOperation(r)
-		if r.index >= keptSize && (isComplete || r.tag != tagSetGroup) {
+		if r.index >= p.keptSize && (p.hasAllRevocations || r.tag != tagSetGroup) {
 			revocations = append(revocations, r)
 		}
 	}
@@ -70,7 +75,11 @@ func (m *nameModel) repeatRevocations(s slot) {
 	if s.recovery == nil || s.entries[0].index != s.recovery.keptSize {
 		return
 	}
-	for _, lost := range s.recovery.revocations {
+	var paged []*request
+	for _, e := range s.entries {
+		paged = append(paged, s.recovery.decodeRepeatedRevocations(e.revocations)...)
+	}
+	for _, lost := range append(paged, s.recovery.revocations...) {
 		if repeated := *lost; repeated.tag != tagSetGroup || len(m.grants[repeated.subject].services) > 0 {
 			repeated.index = s.size - 1
 			m.applyEntry(&repeated, nil, s.seal.age, 0)
@@ -145,7 +154,7 @@ func (c *chain) verifyRecoverySlot(s slot) error {
 		return fmt.Errorf("the chain has no link for the recovery at index %d", s.entries[0].index)
 	case s.entries[0].index < plan.keptSize || s.size > plan.getStartSize() || s.seal.generation != plan.generation:
 		return fmt.Errorf("the slot that ends at size %d is not one of recovery %d", s.size, plan.generation)
-	case slices.ContainsFunc(s.entries[1:len(s.entries)-1], func(e entry) bool { return e.tag != tagPadding }):
+	case slices.ContainsFunc(s.entries[1:len(s.entries)-1], func(e entry) bool { return e.tag != tagPadding && e.tag != tagHistoryPage }):
 		return errors.New("the slot of a recovery holds more than padding")
 	default:
 		return nil
