@@ -30,7 +30,7 @@ It still holds where a member has no valid proof.
 The plan then names that member, `request show` prints `TRUST`, members require its report, and auditors warn. A forged record then needs
 a lying member and the admins' signatures on that line.
 
-**State version 4.** Replicas of 717bba9d neither sign nor parse a report, so a plan with a loss can still claim a later record. That record cannot add an extra root.
+**State version 4.** Replicas of 717bba9d neither sign nor parse a report, so a plan with a loss can still claim a later record. Signers refuse one that [would add a CA](bugs/recovery/record-of-version-4-adds-a-ca.md).
 
 **Cost.** One signature in each status, and up to 1.2 KB in the request file.
 

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math"
@@ -163,7 +165,38 @@ func CheckControl(_ *schema.Genesis, control *schema.ControlRecord) (*dkg.Sharin
 	if err != nil {
 		return nil, err
 	}
+	// These checks are only a signer's, since a logged recovery must replay.
+	if err := errors.Join(keys.checkVersion(control.Parameters.StateVersion), keys.checkRootCertificates()); err != nil {
+		return nil, fmt.Errorf("control record: %w", err)
+	}
 	return keys.Sharing, nil
+}
+
+// checkVersion keeps a record that needs no reports from having the extra roots or the other fields that reports protect.
+func (k *keyState) checkVersion(stateVersion uint16) error {
+	listedCount := len(k.ExtraRoots) + len(k.ActiveRSARoots) + len(k.RetiringRSARoots) + len(k.RequiredRotations)
+	if !GetRules(stateVersion).RecordsAdminDecisions && (listedCount > 0 || k.AcceptsLogLoss || k.Revocations != nil) {
+		return fmt.Errorf("it has state version %d, and fields of state version 5", stateVersion)
+	}
+	return nil
+}
+
+// checkRootCertificates follows checkKeys, and requires that each trusted root certifies a key that the members share.
+func (k *keyState) checkRootCertificates() error {
+	for _, root := range k.Roots.Bundle.Roots {
+		if root.Status == schema.RootRetired {
+			continue
+		}
+		certificate, err := x509.ParseCertificate(root.Certificate)
+		if err != nil {
+			return fmt.Errorf("certificate of root %d: %w", root.ID, err)
+		}
+		sharedKey := k.Sharing.FindRootGroup(k.Roots.getKeyID(root.ID)).PublicKey
+		if !ed25519.PublicKey(sharedKey[:]).Equal(certificate.PublicKey) {
+			return fmt.Errorf("the certificate of root %d has another key than sharing %d", root.ID, k.Sharing.ID)
+		}
+	}
+	return nil
 }
 
 func parseControl(control *schema.ControlRecord) (*keyState, error) {
