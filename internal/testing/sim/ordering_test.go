@@ -73,10 +73,10 @@ func TestSlotsBehindABoundaryAreProposedAgain(t *testing.T) {
 		if seal, _ := entry.(*schema.Seal); seal.Epoch > from.Node.Chain().Epoch() {
 			t.Fatalf("%s executed slot %d before the boundary ahead of it had committed", from.Name, seal.Slot)
 		}
-		if !isType[*peermsg.Cosign](outer) {
+		if !isType[*peermsg.Cosign](outer) && !isCommitMessage(inner) {
 			return [][]byte{payload}
 		}
-		// Late cosignatures leave the old epoch time to decide the slots behind its boundary.
+		// Late commit votes leave the leader time to propose slots behind a boundary, and late cosignatures leave the old epoch time to decide them.
 		sender, p := from.process.directory.Self, to.process
 		p.After(40*time.Millisecond, func() { p.inbox.Receive(sender, payload) })
 		return nil

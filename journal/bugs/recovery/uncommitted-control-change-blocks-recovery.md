@@ -18,3 +18,5 @@ The planner also lacked the members' rule that another record must lie beyond th
 **Tests.** `sim.TestRecoveryDropsAControlChangeThatNobodyHasConfirmed`, `sim.TestOneParticipantProvesAControlChangeThatItHasCosigned`, `sim.TestRecoveryInAStreamOfRevocationsNeedsNoSingleMembersWord`,
 `sim.TestMembersSignNothingForAControlChangeUntilItsReportsArrive`, those of `recovery/confirm_test.go`, and `planner.TestControlRecordThatTheMembersLogsContradictIsNotPlanned`.
 `sim.TestControlRecordOfOneParticipantNeedsTheAdminsChoice` now deletes the holder's record, and `recovery.TestLossDoesNotUndoAChangeOfTheControlRecord` confirms its change.
+`sim.TestSlotsBehindABoundaryAreProposedAgain` met its case by chance, at 14 of 41 boundaries before this change and 9 after it, none of them among the 12 that it tried.
+It now delays the commit votes too, which gave the case at 6 of 14. The leader's hold after a batch still decides it. Its attempts and assertions are unchanged.
