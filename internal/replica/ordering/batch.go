@@ -31,7 +31,8 @@ type Batch struct {
 	// isDeferred is set while the slot is too far after the log to verify it in the queue of sender.
 	isDeferred bool
 	sender     schema.MemberID
-	// term is that of the decision.
+	// preparedIn is the last term in which this member has prepared it, and term that of the decision.
+	preparedIn term
 	term
 }
 
@@ -58,6 +59,11 @@ func (e *Executor) findPrepared(slot uint64, digest schema.Hash) *Batch {
 		}
 	}
 	return nil
+}
+
+// isPreparedIn reports whether the request with digest is in an unexecuted batch that this member has prepared in a term.
+func (e *Executor) isPreparedIn(current term, digest schema.Hash) bool {
+	return slices.ContainsFunc(e.prepared, func(b *Batch) bool { return b.preparedIn == current && slices.Contains(b.Digests, digest) })
 }
 
 // prepareBatch returns the batch for a proposal. If it is new, it starts to verify it in the queue of sender.

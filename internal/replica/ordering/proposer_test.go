@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lomafreight/septet/internal/consensus/admission"
+	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -100,5 +102,40 @@ func TestFullBatchIsProposedWithoutDelay(t *testing.T) {
 	p.delayNextProposal(2 * minUnheldRequests)
 	if dueAt := p.getProposalTime(true); dueAt > now {
 		t.Errorf("a pool as large as the last batch is due at %v, expected %v", dueAt, now)
+	}
+}
+
+func TestWatchThatItsProposalHasOvertakenAwaitsNoOther(t *testing.T) {
+	f := newExecutorFixture(t)
+	p := f.newBackup()
+	batch := f.executor.prepareBatch(f.buildProposal(1, f.Source.SignEnroll("host").Marshal()), 2)
+	f.Clock.RunFor(time.Second)
+	p.ObserveProposal(batch)
+	isWatched := p.watchRequest(3, f.executor.GetSlot(), batch.requests[0])
+	f.Clock.RunFor(time.Second)
+	if duration := p.measureUnproposed(); !isWatched || duration != 0 {
+		t.Errorf("isWatched is %t and the request is unproposed for %v, expected true and 0", isWatched, duration)
+	}
+}
+
+// A faulty member can submit the requests of a bundle to the leader as a client, while that bundle waits for acknowledgements.
+func TestOnlyABundleIsNotChargedForARequestThatWasJustLogged(t *testing.T) {
+	for _, isBundle := range []bool{true, false} {
+		f := newExecutorFixture(t)
+		p, request := f.newBackup(), f.Source.SignEnroll("host").Marshal()
+		f.decideSlot(1, request)
+		f.Clock.RunFor(time.Second)
+		for range admission.MaxSenderCost {
+			p.waste.ChargeSender(f.Clock.Now(), 3, 0)
+		}
+		if isBundle {
+			p.ReceiveBundle(3, schema.Hash{1}, [][]byte{request})
+		} else {
+			p.ReceiveForward(3, &peermsg.Forward{Requests: [][]byte{request}})
+		}
+		f.Clock.RunFor(time.Millisecond)
+		if isThrottled := !p.waste.Admit(f.Clock.Now(), 3, 1<<20); isThrottled == isBundle {
+			t.Errorf("isBundle is %t and isThrottled is %t, expected them to differ", isBundle, isThrottled)
+		}
 	}
 }

@@ -43,10 +43,20 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 		isFirstCopy := p.Executor.findVerified(r.Digest) == nil
 		p.Executor.cache.addRequest(r)
 		isUsed := accept(r)
-		if isFirstCopy && !isUsed {
+		if isFirstCopy && !isUsed && !p.isOvertakenInBundle(r) {
 			p.waste.ChargeSender(p.Scheduler.Now(), from, len(r.Encoded))
 		}
 	})
+}
+
+// isOvertakenInBundle reports whether r has come in a bundle, and may have been logged while that waited for acknowledgements. Its sender cannot prevent
+// a client from submitting it to the leader meanwhile. The cache holds the other recent requests, so this excuses one more check of each of the leader's own.
+func (p *Proposer) isOvertakenInBundle(r *Request) bool {
+	if r.location.Bundle == (schema.Hash{}) {
+		return false
+	}
+	index, isLogged := p.Executor.GetView().FindRequest(&r.Verified)
+	return isLogged && p.Executor.GetSize()-index <= cacheGenerationCost
 }
 
 // verifyReceived passes each of a peer's requests to observe later, unless one of them is invalid.

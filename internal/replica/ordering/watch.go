@@ -83,7 +83,8 @@ func (p *Proposer) watchRequest(origin schema.MemberID, originSlot uint64, added
 	if originCount >= peermsg.MaxWatchedPerPeer || !p.isExecutable(origin, added, timingExpiryMargin) {
 		return false
 	}
-	candidate.startsAt = startsAt
+	// A Watch is deferred, so near the leader the proposal can overtake it.
+	candidate.startsAt, candidate.isProposed = startsAt, p.Executor.isPreparedIn(p.term, added.Digest)
 	index := sort.Search(len(p.watched), func(i int) bool { return p.watched[i].startsAt > startsAt })
 	p.watched = slices.Insert(p.watched, index, candidate)
 	p.forwardWatched(candidate) // the origin may have left out the leader
@@ -146,6 +147,7 @@ func (p *Proposer) forwardWatched(watched *watchedRequest) {
 
 // ObserveProposal takes a batch that this member has prepared.
 func (p *Proposer) ObserveProposal(batch *Batch) {
+	batch.preparedIn = p.term
 	p.excludeFromPool(batch)
 	if p.term.leader == p.Peers.GetSelf() && p.containsLargeMark(batch) {
 		p.largeMarkSlot = batch.Slot
