@@ -23,6 +23,7 @@ const (
 	// SlotCapacity is the number of slots above its stable checkpoint in which a member votes. It
 	// exceeds every Window, so that a backup whose checkpoint lags drops none of the leader's proposals.
 	SlotCapacity = 32
+	maxWindow    = SlotCapacity / 2
 )
 
 // A Member is a voter.
@@ -109,8 +110,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("member %d (Self) is not in Members", c.Self)
 	case c.Signer == nil || c.ValidateProposal == nil || c.VerifyCheckpoint == nil:
 		return errors.New("one of Signer, ValidateProposal and VerifyCheckpoint is nil")
-	case c.Window < 1 || c.Window > SlotCapacity/2:
-		return fmt.Errorf("window is %d, expected 1 to %d", c.Window, SlotCapacity/2)
+	case c.Window < 1 || c.Window > maxWindow:
+		return fmt.Errorf("window is %d, expected 1 to %d", c.Window, maxWindow)
 	case c.StatusInterval < 0 || c.Timeout < 3*c.StatusInterval || c.MaxTimeout < c.Timeout:
 		return fmt.Errorf("expected 0 < 3 × StatusInterval (%v) ≤ Timeout (%v) ≤ MaxTimeout (%v)",
 			c.StatusInterval, c.Timeout, c.MaxTimeout)

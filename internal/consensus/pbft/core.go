@@ -25,8 +25,6 @@ type Core struct {
 	slots []*slot
 	// delivered is the last slot that was emitted as a decision or covered by the checkpoint.
 	delivered uint64
-	// payloadSource is the last peer that supplied a missing payload.
-	payloadSource *peer
 
 	wal     walState
 	monitor monitor
@@ -64,8 +62,10 @@ type peer struct {
 	enteredView uint64
 	enteredAt   time.Duration
 
-	// statusBudget and payloadBudget count the replies left in this status interval.
-	statusBudget, payloadBudget int
+	// statusBudget and payloadBudget count the replies left in this status interval, and requestCount the PayloadRequests sent in it.
+	statusBudget, payloadBudget, requestCount int
+	// payloadDelay is the decaying maximum of the time from a PayloadRequest to the peer until the payload has arrived.
+	payloadDelay time.Duration
 	// expectedCheckpoint is this member's checkpoint at the peer's previous Status.
 	expectedCheckpoint uint64
 	// minRoundTripTime follows a shorter sample at once, and longer ones within minutes.
@@ -173,6 +173,9 @@ func (c *Core) Tick(now time.Duration) {
 	if c.clock >= c.nextStatusAt {
 		c.nextStatusAt = c.clock + c.config.StatusInterval
 		c.monitor.longestSilence -= c.monitor.longestSilence / silenceDecayIntervals
+		for _, p := range c.peers {
+			p.payloadDelay -= p.payloadDelay / payloadDelayDecayIntervals
+		}
 		c.refillBudgets()
 		c.RetryProposals()
 		c.advanceSlots()

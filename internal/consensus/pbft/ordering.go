@@ -172,13 +172,14 @@ func (c *Core) advanceSlot(s *slot) {
 	}
 	c.decideSlot(s)
 	c.requestPayloads(s)
-	lastDelivered := c.delivered
+	lastDelivered, lastPreparable := c.delivered, c.getLastPreparable()
 	c.deliverDecisions()
 	if !wasPrepared && s.hasPreparedIn(c.view.number) {
 		c.advanceSuccessor(s.number)
 	}
 	if c.delivered > lastDelivered {
 		c.advanceSuccessor(c.delivered)
+		c.advanceSuccessor(lastPreparable)
 	}
 }
 
@@ -204,7 +205,7 @@ func (c *Core) prepareSlot(s *slot) {
 			return
 		}
 		s.isRefused = c.config.ValidateProposal(leader.ID, Batch{c.view.number, s.number, digest, payload}) != nil
-		if s.isRefused || !c.isNextToPrepare(s) {
+		if s.isRefused || !c.isNextToPrepare(s) || s.number > c.getLastPreparable() {
 			return
 		}
 		c.relayProposal(s, leader, payload)
@@ -216,6 +217,12 @@ func (c *Core) prepareSlot(s *slot) {
 // quorums share a correct member, which has therefore validated their proposals in slot order.
 func (c *Core) isNextToPrepare(s *slot) bool {
 	return s.number-1 <= c.delivered || c.getSlot(s.number-1).hasPreparedIn(c.view.number)
+}
+
+// getLastPreparable returns the highest slot in which this member prepares a fresh proposal for now. A correct leader is at most maxWindow above
+// a slot that is decided or carried over. A faulty one must not make this member reserve the slots that its successor needs.
+func (c *Core) getLastPreparable() uint64 {
+	return max(c.delivered, c.view.plan.getLastSlot()) + maxWindow
 }
 
 func (c *Core) signPrepare(s *slot, digest schema.Hash, payload []byte) {

@@ -3,7 +3,6 @@ package pbft
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lomafreight/septet/schema"
 )
@@ -43,12 +42,23 @@ func (c *Core) listNeededDigests(s *slot) []schema.Hash {
 	if digest, ok := c.getProposedDigest(s); ok {
 		digests = append(digests, digest)
 	}
+	for _, p := range c.peers {
+		// The new view may carry it over, and its fresh proposals would then wait for the fetch.
+		if proposal := &s.prepares[p.index]; proposal.isCountable() && c.isJustReplaced(p, proposal.View) && !slices.Contains(digests, proposal.Digest) {
+			digests = append(digests, proposal.Digest)
+		}
+	}
 	for _, viewChange := range c.view.collected {
 		if prepared := viewChange.findPrepared(s.number); prepared != nil && !slices.Contains(digests, prepared.Digest) {
 			digests = append(digests, prepared.Digest)
 		}
 	}
 	return digests
+}
+
+// isJustReplaced reports whether p has led view, and the view change after it, or after a successor that was passed over, is in progress.
+func (c *Core) isJustReplaced(p *peer, view uint64) bool {
+	return !c.view.isActive && view < c.view.number && c.view.number-view <= 2 && p == c.getLeader(view)
 }
 
 // prunePayloads drops the payloads that s neither needs nor has voted for last.
@@ -62,11 +72,14 @@ func (c *Core) prunePayloads(s *slot) {
 	s.payloads = slices.DeleteFunc(s.payloads, func(p payload) bool { return !slices.Contains(retained, p.digest) })
 }
 
-// AwaitsProposal reports whether sender leads the current view, and a Proposal from it with statement
+// AwaitsProposal reports whether sender leads the current view or has just been replaced, and a Proposal from it with statement
 // would be its first for the slot or supply the missing payload.
 func (c *Core) AwaitsProposal(sender schema.MemberID, statement Statement) bool {
-	s, leader := c.getSlot(statement.Slot), c.getLeader(c.view.number)
-	if s == nil || sender != leader.ID || c.clock < leader.mutedUntil || statement != c.makeStatement(PhasePrepare, s.number, statement.Digest) {
+	s, leader := c.getSlot(statement.Slot), c.getLeader(statement.View)
+	if s == nil || sender != leader.ID || c.clock < leader.mutedUntil || statement.Phase != PhasePrepare || statement.Epoch != c.config.Epoch {
+		return false
+	}
+	if statement.View != c.view.number && !c.isJustReplaced(leader, statement.View) {
 		return false
 	}
 	stored := &s.prepares[leader.index]
@@ -84,97 +97,6 @@ func (c *Core) offerPayload(s *slot, digest schema.Hash, data []byte) error {
 	}
 	c.prunePayloads(s)
 	s.storePayload(digest, data)
-	return nil
-}
-
-// requestPayloads asks one holder for each missing payload. Retries go to the next holder after a
-// growing delay, so that a slow link is not filled with duplicates.
-func (c *Core) requestPayloads(s *slot) {
-	if c.clock < s.nextRequest {
-		return
-	}
-	isRequested := false
-	s.nextRequest = 0
-	for _, digest := range c.listNeededDigests(s) {
-		if s.hasPayload(digest) {
-			continue
-		}
-		if holders := c.listHolders(s, digest); len(holders) > 0 {
-			c.sendMessage(c.selectHolder(s, holders), &PayloadRequest{s.number, digest})
-			isRequested = true
-		}
-	}
-	if isRequested {
-		s.requestCount++
-		s.nextRequest = c.clock + min(time.Duration(s.requestCount)*c.config.StatusInterval, c.monitor.timeout/2)
-	}
-}
-
-// requestDuePayloads sends the requests whose delay has passed.
-func (c *Core) requestDuePayloads() {
-	for _, s := range c.slots {
-		if s.nextRequest != 0 {
-			c.requestPayloads(s)
-		}
-	}
-}
-
-// selectHolder starts with payloadSource, so that a holder that does not answer delays only one slot.
-func (c *Core) selectHolder(s *slot, holders []*peer) *peer {
-	if s.requestCount == 0 && slices.Contains(holders, c.payloadSource) {
-		return c.payloadSource
-	}
-	return holders[(c.self.index+s.requestCount)%len(holders)]
-}
-
-// listHolders returns the responsive peers that claim to hold the payload with digest.
-func (c *Core) listHolders(s *slot, digest schema.Hash) []*peer {
-	var holders []*peer
-	for _, p := range c.peers {
-		if p != c.self && !c.isSilent(p) && c.isHolder(s, digest, p) {
-			holders = append(holders, p)
-		}
-	}
-	return holders
-}
-
-func (c *Core) isHolder(s *slot, digest schema.Hash, p *peer) bool {
-	if s.prepares[p.index].Digest == digest || s.commits[p.index].Digest == digest {
-		return true
-	}
-	if s.decision != nil && s.decision.Digest == digest {
-		return slices.ContainsFunc(s.decision.Endorsements, func(e Endorsement) bool { return e.Member == p.ID })
-	}
-	if viewChange := c.view.findCollected(p.ID); viewChange != nil {
-		prepared := viewChange.findPrepared(s.number)
-		return prepared != nil && prepared.Digest == digest
-	}
-	return p == c.getLeader(c.view.number)
-}
-
-func (c *Core) handlePayloadRequest(sender *peer, request *PayloadRequest) {
-	s := c.getSlot(request.Slot)
-	if s == nil || sender.payloadBudget == 0 {
-		return
-	}
-	if data, ok := s.findPayload(request.Digest); ok {
-		sender.payloadBudget--
-		c.sendMessage(sender, &PayloadReply{*request, data})
-	}
-}
-
-func (c *Core) handlePayloadReply(sender *peer, reply *PayloadReply) error {
-	s := c.getSlot(reply.Slot)
-	if s == nil || s.hasPayload(reply.Digest) {
-		return nil
-	}
-	if err := c.offerPayload(s, reply.Digest, reply.Payload); err != nil {
-		return err
-	}
-	if s.hasPayload(reply.Digest) {
-		c.payloadSource = sender
-	}
-	c.advanceSlot(s)
-	c.assembleNewView()
+	c.endRequests(s)
 	return nil
 }

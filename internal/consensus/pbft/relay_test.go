@@ -102,3 +102,22 @@ func TestDecisionOfOneMemberReachesAllWithoutARetransmission(t *testing.T) {
 		t.Errorf("expected all members to execute slot 1:\n%s", c.describeNodes())
 	}
 }
+
+func TestBackupPreparesOneWindowAboveItsLastDecision(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	core, _ := New(c.getNode(4).config, nil)
+	payload := []byte("batch")
+	for slot := range uint64(SlotCapacity) {
+		vote := c.signAs(1, Statement{PhasePrepare, testEpoch, 0, 1 + slot, HashPayload(payload)})
+		if err := core.Step(1, EncodeMessage(testEpoch, &Proposal{vote, payload})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	count := len(core.TakeReady().Accepted)
+	if err := core.Step(1, EncodeMessage(testEpoch, c.makeCertificate(Statement{PhaseCommit, testEpoch, 0, 1, HashPayload(payload)}, 1, 2, 3))); err != nil {
+		t.Fatal(err)
+	}
+	if laterCount := len(core.TakeReady().Accepted); count != maxWindow || laterCount != 1 {
+		t.Errorf("%d slots were prepared, and %d after a decision, expected %d and 1", count, laterCount, maxWindow)
+	}
+}

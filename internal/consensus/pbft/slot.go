@@ -25,9 +25,10 @@ type slot struct {
 	// isRefused suppresses ValidateProposal until RetryProposals.
 	isRefused bool
 	// updatedAt is when this member last sent a vote or reached the decision.
-	updatedAt    time.Duration
-	requestCount int
-	nextRequest  time.Duration
+	updatedAt time.Duration
+	// requests are those for payloads since one last arrived.
+	requests    []sentRequest
+	nextRequest time.Duration
 }
 
 func (s *slot) getBallots(phase Phase) []ballot {

@@ -55,7 +55,7 @@ func (c *Core) handleEcho(sender *peer, echo *Echo) {
 
 func (c *Core) refillBudgets() {
 	for _, p := range c.peers {
-		p.statusBudget, p.payloadBudget = 2, SlotCapacity/2
+		p.statusBudget, p.payloadBudget, p.requestCount = 2, maxPayloadReplies, 0
 	}
 }
 

@@ -123,7 +123,7 @@ func (c *Core) enterView(view viewState) {
 	c.view = view
 	c.monitor.progressAt = c.clock
 	for _, s := range c.slots {
-		s.isRefused, s.nextRequest = false, 0
+		s.isRefused, s.nextRequest = false, min(s.nextRequest, c.clock)
 	}
 }
 

@@ -207,3 +207,36 @@ func TestSilenceIsJudgedAgainstTheRecentSilencesOfAllPeers(t *testing.T) {
 		}
 	}
 }
+
+// The proposal reaches member 7 after the complaints, and before the new view that carries it over.
+func TestLateProposalOfAReplacedLeaderNeedsNoFetch(t *testing.T) {
+	c := startDistantCluster(t)
+	var late *Proposal
+	requestCount := 0
+	c.isDropped = func(_, to *node, message Message) bool {
+		switch message := message.(type) {
+		case *Proposal:
+			late = message
+			return to.config.Self == 7
+		case *Vote:
+			return message.View == 0 && (to.config.Self == 7 || message.Phase == PhaseCommit)
+		case *PayloadRequest:
+			requestCount++
+		}
+		return false
+	}
+	c.propose(c.getNode(1), "a")
+	c.runFor(3 * c.delay)
+	for _, n := range c.nodes[2:5] {
+		n.core.Complain()
+	}
+	member := c.getNode(7).core
+	c.runUntil(time.Second, func() bool { return member.View() == 1 })
+	if !member.AwaitsProposal(1, late.Vote.Statement) {
+		t.Error("member 7 would not expand the late proposal")
+	}
+	c.deliverMessage(1, late, 7)
+	if !c.runUntil(time.Second, func() bool { return c.hasExecuted(1) }) || requestCount != 0 {
+		t.Errorf("%d payloads were requested, expected none:\n%s", requestCount, c.describeNodes())
+	}
+}

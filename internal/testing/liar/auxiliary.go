@@ -3,6 +3,7 @@ package liar
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
@@ -11,6 +12,9 @@ import (
 
 // paddingLength exceeds the payloads that backups relay.
 const paddingLength = 9 << 10
+
+// payloadReplyDelay and a round trip of 20 ms are just less than a status interval.
+const payloadReplyDelay = 70 * time.Millisecond
 
 // auxiliaryBehaviours worsen delays, waste work or need heartbeats. ListBehaviours omits them.
 var auxiliaryBehaviours = map[string]*behaviour{
@@ -21,6 +25,8 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"duplicate-requests": {summary: "answer each proposal with a logged request", onReceive: forMessage((*Liar).forwardDuplicate)},
 	"censor-unwatched":   {summary: "as the leader, ignore the forwarded requests that only their entry replica times", onReceive: dropUnwatched},
 	"pad-batches":        {summary: "repeat a request in each proposal, until backups relay only its digest", onSend: (*Liar).padProposal},
+	"pad-some-batches":   {summary: "propose three batches a second that are too long to relay, within the allowance of waste", onTick: (*Liar).proposePaddedBatch},
+	"starve-payloads":    {summary: "let two members fetch each long proposal, and answer them just before they would retry", onSend: (*Liar).starvePayloads},
 	"reserve-slots":      {summary: "claim votes in all slots, so that each new view starts with null batches", onSend: forMessage((*Liar).reserveSlots)},
 	"claim-progress":     {summary: "cosign only a size that the log never reaches", onSend: forMessage(claimProgress)},
 	"reset-progress":     {summary: "precede each cosignature with one of size 0, and repeat it", onSend: forMessage((*Liar).resetProgress)},
@@ -134,6 +140,36 @@ func padBatch(_ *Liar, batch *state.Batch, length int) {
 	if len(batch.Requests) > 0 && length < paddingLength {
 		batch.Requests = append(batch.Requests, slices.Repeat(batch.Requests[:1], (paddingLength-length)/len(batch.Requests[0]))...)
 	}
+}
+
+func (l *Liar) proposePaddedBatch() bool {
+	const period = 3 * tickInterval
+	if !l.isLeader() || l.config.Scheduler.Now()%period >= tickInterval {
+		return false
+	}
+	count := 1 + paddingLength/len(l.forgeRequests(refusedOperation, 1, time.Minute)[0])
+	return l.Node.ProposeRequests(l.forgeRequests(refusedOperation, count, time.Minute))
+}
+
+func (l *Liar) starvePayloads(p *packet) bool {
+	if honest := l.listHonestMembers(); slices.Index(honest, p.peer) < len(honest)-l.getMembership().MaxFaulty() {
+		return false
+	}
+	switch message := p.message.(type) {
+	case *pbft.Proposal:
+		if len(message.Payload) < paddingLength {
+			return false
+		}
+		if vote := &message.Vote; vote.Slot%4 == 0 { // A prompt reply, although nobody has asked for it, makes this liar the first choice.
+			l.send(p.peer, wrapConsensus(vote.Epoch, vote))
+			l.send(p.peer, wrapConsensus(vote.Epoch, &pbft.PayloadReply{PayloadRequest: pbft.PayloadRequest{Slot: vote.Slot, Digest: vote.Digest}, Payload: message.Payload}))
+		}
+		return p.drop()
+	case *pbft.PayloadReply:
+		p.delay = payloadReplyDelay
+		return true
+	}
+	return false
 }
 
 // forBatch returns a hook that modifies the batch of each proposal, whose encoding has length bytes.

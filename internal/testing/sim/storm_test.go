@@ -70,3 +70,33 @@ func TestSiteWhoseReplicasAcknowledgeLateDelaysNoRequest(t *testing.T) {
 		FaultyReplicas: []string{"r6", "r7"}, FaultDelay: 200 * time.Millisecond, Fault: "favour-accomplices,delay=all:for=176ms",
 	}, 350*time.Millisecond)
 }
+
+// The leader would fill the slots of one member, whose reservation would leave the successor no room.
+func TestLeaderThatOverrunsItsWindowDeposesNoSuccessor(t *testing.T) {
+	result := runStorm(t, Storm{
+		Duration: time.Second, SiteDelay: 35 * time.Millisecond, RelaysPerSite: 2, FaultyReplicas: []string{"r1", "r7"}, FaultDelay: 200 * time.Millisecond,
+		Fault: "favour-accomplices,overrun-window,drop=proposals+new-views+votes+cosignatures+shares",
+	}, 500*time.Millisecond)
+	if result.ViewChangeCount != 1 {
+		t.Errorf("%d view changes, expected 1", result.ViewChangeCount)
+	}
+}
+
+// Each head needs the two members that wait for the padded batches. Once that has had time to extend the deadlines, the liars delay all proposals.
+func TestLeadersThatStarveTwoMembersExtendNoDeadline(t *testing.T) {
+	skipIfShortened(t)
+	storm := Storm{
+		Seed: *seedFlag, Sites: []int{0, 0, 0, 1, 1, 2, 2}, HostCount: 300, RequestsPerSecond: 270, Duration: 3 * time.Second,
+		FaultyReplicas: []string{"r1", "r2"}, Fault: "favour-accomplices,drop=cosignatures,pad-some-batches,starve-payloads",
+	}
+	cluster, hosts, err := storm.startCluster()
+	require(t, err)
+	delaying := storm
+	delaying.Fault += ",delay=proposals:for=70ms"
+	cluster.After(warmUpDuration+2*time.Second, func() { delaying.injectFault(cluster) })
+	result, err := storm.measureRequests(cluster, hosts)
+	require(t, err)
+	if result.ViewChangeCount != 2 {
+		t.Errorf("%d view changes, expected 2", result.ViewChangeCount)
+	}
+}
