@@ -53,6 +53,9 @@ func (r *Resolver) getActiveFallback() *Resolver {
 	return nil
 }
 
+// HasStaleLookup reports whether a lookup waits that accepts a stale answer. It must run on the loop.
+func (r *Resolver) HasStaleLookup() bool { return slices.ContainsFunc(r.waiters, waiter.allowsStale) }
+
 func (r *Resolver) hasLostQuorum() bool {
 	current := r.view.Load()
 	return current.refreshError != nil && current.getTTL(r.config.Scheduler.Now()) == 0

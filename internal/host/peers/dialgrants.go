@@ -112,7 +112,7 @@ func (s *Set) isRefused(purpose protocol.DialPurpose) bool {
 // mayDialWithTicket reports whether p has just been silent, and datagrams seem to be blocked: f+1 replicas are silent, and at most f answer.
 func (p *Peer) mayDialWithTicket(purpose protocol.DialPurpose) bool {
 	s, g, now := p.set, p.getGrantState(), p.set.env.Now()
-	if g.silenceCount == 0 || now > g.silentAt+maxSilenceAge || now < g.ticketAt || s.isRefused(purpose) {
+	if g.silenceCount == 0 || now > g.silentAt+maxSilenceAge || now < g.ticketAt || p.isRefusing(purpose) || s.isRefused(purpose) {
 		return false
 	}
 	isSilent := func(other *Peer) bool { return other.getGrantState().silenceCount > 0 }
@@ -216,10 +216,12 @@ func (p *Peer) connectAsFallback(purpose protocol.DialPurpose) *Connection {
 	return p.connection
 }
 
-// recordRefusedTicket follows a handshake that the replica has refused. Its backoff ignores the dials of a stopped replica.
+// recordRefusedTicket follows a handshake that the replica has refused. Its backoff ignores the dials of a stopped replica,
+// and holds only for the ticket's purpose: a replica without a quorum refuses refreshes, and serves stale reads.
 func (p *Peer) recordRefusedTicket(ticket *protocol.DialRequest) {
 	g, e := p.grant, p.set.env
 	g.refusedTicketCount++
+	g.ticketAt = 0
 	g.refusals[ticket.Purpose] = dialRefusal{errDialDeclined, e.Now() + backoff.Compute(e.Random, minTicketDelay, maxTicketDelay, g.refusedTicketCount)}
 }
 

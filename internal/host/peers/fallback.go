@@ -173,10 +173,17 @@ func (c *call) fallBackToReplicas(rank int) {
 	c.callReplicas()
 }
 
+// acceptsOutageOf reports whether c should reach p even if that has no quorum. A refused ticket gives no reason, so it may mean that.
+func (c *call) acceptsOutageOf(p *Peer) bool {
+	hasRefusedTicket := p.getGrantState().refusedTicketCount > 0 && p.isRefusing(protocol.DialForCalls)
+	isFinalRead := !c.options.IsRedundant && c.scope.IsDeadlineFinal()
+	return c.relayed != nil && (c.relayed.acceptsOutage || hasRefusedTicket && isFinalRead)
+}
+
 // sendWithGrant starts the exchange of attempt once its replica admits the host.
 func (c *call) sendWithGrant(attempt *calling.Attempt[*Peer]) (cancel func()) {
 	peer, purpose := attempt.Replica, c.set.getCallPurpose()
-	if c.relayed != nil && c.relayed.acceptsOutage {
+	if c.acceptsOutageOf(peer) {
 		purpose = protocol.DialForSyncs
 	}
 	if peer.checkGrant(purpose) == nil {

@@ -47,7 +47,9 @@ func (syncTransport) Sync(server *Peer, payload []byte, done func([]byte, error)
 		return
 	}
 	purpose := protocol.DialForSyncs
-	if names.GetSyncPriority(payload) == fairshare.PriorityRefresh {
+	// A stale lookup needs the connection if this refresh fails, and the attempts of that would have spent the budget for dials.
+	resolver := server.set.relays.resolver
+	if names.GetSyncPriority(payload) == fairshare.PriorityRefresh && (resolver == nil || !resolver.HasStaleLookup()) {
 		purpose = protocol.DialForRefreshes
 	}
 	lifetime.After(0, func() { // The callback must not run before this method returns.

@@ -9,6 +9,7 @@ import (
 	"github.com/lomafreight/septet/internal/host"
 	"github.com/lomafreight/septet/internal/host/read"
 	"github.com/lomafreight/septet/internal/host/submit"
+	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/schema"
 )
@@ -128,6 +129,46 @@ func TestFailedRelaysCostACommandOneWait(t *testing.T) {
 				})
 			}
 			require(t, cluster.RunUntil(test.timeout, "the calls have ended", func() bool { return pendingCount == 0 }))
+		})
+	}
+}
+
+// The replicas of the commands' own site are down, so those are asked first.
+func TestCommandsWithRelaysGetStaleAnswersWithoutAQuorum(t *testing.T) {
+	const commandCount, commandTimeout = 8, 8 * time.Second
+	for name, test := range map[string]struct{ isRead, dropsDatagrams bool }{
+		"lookup": {}, "lookup without UDP": {dropsDatagrams: true}, "read without UDP": {isRead: true, dropsDatagrams: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootWithRelays(t, 0, 1, 2)
+			workload.Crash()
+			cluster.DropsDatagrams = test.dropsDatagrams
+			crashAll(cluster.Replicas[:3]...)
+			for _, r := range cluster.Relays {
+				if test.isRead {
+					r.Crash()
+				}
+			}
+			require(t, cluster.RunFor(10*time.Second))
+			for range commandCount {
+				command := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0"})
+				scope, isAnswered := command.Lifetime.WithExpectedTimeout(commandTimeout), false
+				var resolveName func()
+				resolveName = func() {
+					command.Lookups.Resolve(scope, names.Query{Service: "billing", AllowStale: true}, func(_ names.Answer, err error) {
+						if isAnswered = err == nil; !isAnswered {
+							scope.After(100*time.Millisecond, resolveName)
+						}
+					})
+				}
+				if test.isRead {
+					command.Reader.GetReceipt(scope, 1, func(_ read.Entry, err error) { isAnswered = err == nil })
+				} else {
+					resolveName()
+				}
+				require(t, cluster.RunUntil(commandTimeout, "the command has its answer", func() bool { return isAnswered }))
+				command.Crash()
+			}
 		})
 	}
 }
