@@ -22,6 +22,7 @@ func (m *Monitor) LogValue() slog.Value {
 		slog.Int("used_budget_percent", int(math.Round(100*m.lateness))),
 		formatDuration("round_trip", c.RoundTrip),
 		formatDuration("slowest_step", m.slowestStep),
+		formatDuration("slowest_verification", m.slowestVerification),
 		slog.Int("queued_requests", c.QueueLength),
 		slog.Bool("sends_bundles", c.MaySendBundles),
 	)

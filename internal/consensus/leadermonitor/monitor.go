@@ -29,6 +29,8 @@ const (
 	// A proposal takes two deliveries and a write, and the votes on it two of each. These are how many of
 	// them may be as slow as the member's slowest recent step. See journal/leader-monitor.md.
 	slowProposalStepCount, slowVotingStepCount = 3, 2
+	// Before a member counts a request as proposed, the leader and that member have verified it in turn.
+	verificationCount = 2
 	// maxStepDuration caps the remembered duration of a step. A longer pause restarts the timers.
 	maxStepDuration = 250 * time.Millisecond
 	// stepDecayTime is the time constant with which a slow step is forgotten while requests wait.
@@ -61,6 +63,8 @@ type Conditions struct {
 	RoundTrip time.Duration
 	// WriteDuration is how long the member's current write of votes has taken, or zero.
 	WriteDuration time.Duration
+	// VerificationDuration is how long the member has been verifying the requests of a proposal, or zero.
+	VerificationDuration time.Duration
 	// CommittedSlot is that of the member's committed head.
 	CommittedSlot uint64
 	// QueueLength is the number of requests that wait at this member. The caller bounds it.
@@ -95,8 +99,8 @@ type Monitor struct {
 	headAwaitedSince time.Duration
 	// excusedUntil is like restartedAt, and advances only while isCommitStalled.
 	excusedUntil time.Duration
-	// slowestStep is the decaying maximum of measureStep.
-	slowestStep time.Duration
+	// slowestStep is the decaying maximum of measureStep, and slowestVerification that of VerificationDuration under load.
+	slowestStep, slowestVerification time.Duration
 	// queueLength is the result of measureQueue, and unproposedSince the arrival of the oldest own request without a proposal.
 	queueLength     int
 	unproposedSince time.Duration
@@ -195,12 +199,19 @@ func (m *Monitor) hasStoppedProposing(c Conditions) bool {
 // updateDeadline allows for the four message delays and three writes from forwarding to decision.
 func (m *Monitor) updateDeadline(c Conditions, elapsed time.Duration) {
 	if c.WaitingSince < c.Now { // an idle cluster says nothing about its disks
-		m.slowestStep -= time.Duration(float64(m.slowestStep) * float64(elapsed) / float64(stepDecayTime))
+		decay := float64(elapsed) / float64(stepDecayTime)
+		m.slowestStep -= time.Duration(float64(m.slowestStep) * decay)
+		m.slowestVerification -= time.Duration(float64(m.slowestVerification) * decay)
+	}
+	m.slowestVerification = max(m.slowestVerification, min(c.VerificationDuration, maxStepDuration))
+	if c.IsLoadLight { // Only a leader's padding would take long to verify.
+		m.slowestVerification = 0
 	}
 	step := m.measureStep(c, elapsed)
 	m.slowestStep = max(m.slowestStep, min(step, maxStepDuration))
 	step = max(step, m.slowestStep)
 	proposalTime := c.RoundTrip + slowProposalStepCount*step + time.Duration(c.QueueLength)*queuedRequestAllowance + deadlineMargin
+	proposalTime += verificationCount * m.slowestVerification
 	votingTime := c.RoundTrip + slowVotingStepCount*step
 	ownProposalTime := max(proposalTime-time.Duration(c.QueueLength-m.measureQueue(c))*queuedRequestAllowance, minDeadline-votingTime)
 	proposalTime = max(proposalTime, minDeadline-votingTime)
@@ -259,7 +270,7 @@ func (m *Monitor) DiscountExecution(now time.Duration, slot uint64) {
 	if index < 0 {
 		return
 	}
-	m.slowestStep = min(m.slowestStep, m.uncommitted[index].priorStep)
+	m.slowestStep, m.slowestVerification = min(m.slowestStep, m.uncommitted[index].priorStep), 0
 	m.excusedUntil, m.headAwaitedSince = m.uncommitted[index].priorExcusedUntil, now
 	for i := range m.uncommitted {
 		d := &m.uncommitted[i]

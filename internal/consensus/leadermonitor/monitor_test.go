@@ -313,8 +313,20 @@ func TestLogValueExplainsAComplaint(t *testing.T) {
 	m := newMember()
 	m.runRequest(200 * millisecond)
 	const expected = "[undecided=200ms deadline=85ms unproposed=0s proposal_deadline=55ms late=120ms budget=55ms used_budget_percent=100 " +
-		"round_trip=30ms slowest_step=0s queued_requests=0 sends_bundles=false]"
+		"round_trip=30ms slowest_step=0s slowest_verification=0s queued_requests=0 sends_bundles=false]"
 	if figures := m.LogValue().String(); figures != expected {
 		t.Errorf("the figures are %s, expected %s", figures, expected)
+	}
+}
+
+// Each request waits 100 ms for its verification at the leader, and then as long at this member.
+func TestOwnVerificationExcusesTheLeaderOnlyUnderLoad(t *testing.T) {
+	for _, isLoadLight := range []bool{false, true} {
+		m := newMember()
+		m.IsLoadLight, m.VerificationDuration = isLoadLight, 100*millisecond
+		m.runRequests(10, 260*millisecond, 0)
+		if m.hasComplained != isLoadLight {
+			t.Errorf("isLoadLight is %t and hasComplained is %t, expected them to be equal", isLoadLight, m.hasComplained)
+		}
 	}
 }

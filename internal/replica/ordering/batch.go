@@ -3,6 +3,7 @@ package ordering
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/crypto/batchhash"
@@ -31,6 +32,8 @@ type Batch struct {
 	// isDeferred is set while the slot is too far after the log to verify it in the queue of sender.
 	isDeferred bool
 	sender     schema.MemberID
+	// verifyingSince is when its verification last started.
+	verifyingSince time.Duration
 	// preparedIn is the last term in which this member has prepared it, and term that of the decision.
 	preparedIn term
 	term
@@ -112,6 +115,16 @@ func (e *Executor) verifyDeferred() {
 	}
 }
 
+// measureVerification returns the longest that any batch has been waiting for its verification, or zero.
+func (e *Executor) measureVerification() (duration time.Duration) {
+	for _, batch := range e.prepared {
+		if errors.Is(batch.err, errVerifying) && !batch.isDeferred {
+			duration = max(duration, e.Scheduler.Now()-batch.verifyingSince)
+		}
+	}
+	return duration
+}
+
 func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
 	unverified := slices.DeleteFunc(slices.Clone(batch.requests), func(r *Request) bool { return r.Verified.Request != nil })
 	if len(unverified) == 0 {
@@ -122,6 +135,7 @@ func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
 	if batch.isDeferred {
 		return
 	}
+	batch.verifyingSince = e.Scheduler.Now()
 	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
 		batch.err = nil
 		if !isAccepted {

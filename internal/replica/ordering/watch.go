@@ -214,6 +214,7 @@ func (p *Proposer) monitorLeader() {
 		UnproposedDuration:    p.measureUnproposed(),
 		RoundTrip:             p.Consensus.GetQuorumRoundTrip(),
 		WriteDuration:         p.Consensus.getWriteDuration(),
+		VerificationDuration:  p.Executor.measureVerification(),
 		CommittedSlot:         p.Committer.GetView().Seal().Slot,
 		QueueLength:           p.Frontend.CountQueued(),
 		IsLoadLight:           p.Frontend.IsLoadLight(),
