@@ -78,3 +78,16 @@ short pages only after a fill has timed out, since a liar can fill it 20 times m
 | Epoch chain, state snapshot | 64 links, or one chunk, in a reply |
 | Receipts and consistency proofs | logarithmic in the log |
 | The changes to a mirror or to cached names in one sync | Not divided. A link that is slower than the changes cannot follow them. |
+
+## Speed
+
+`septet-fleet large --hosts 10000 --instances 100000 --resolvers 10000 --relays 6 --duration 8s churn` on 32 cores, alternating 652d57dce and 6cfcb9cf1:
+
+| | Before | Now |
+|---|---|---|
+| All caches are filled after, s | 9.4, 5.6, 6.0 | 5.5, 4.8, 6.2 |
+| Refused lookups, of 1.6 million | 0, 0, 0 | 0, 0, 0 |
+| Resolvers for each core of a relay | 4,006 (the generator lagged), 3,657, 3,563 | 3,497, 3,501, 3,610 |
+| `BenchmarkLookup`, ns | 161, 170, 165 | 182, 161, 187 |
+
+So 10,000 resolvers do not show the refusals that [100,000 had](sync-overload.md) after filling their caches. That size was not run again.

@@ -387,7 +387,7 @@ var mutants = []mutant{
 	},
 	{
 		"a block of the CRL keeps its expired entries", "internal/state/revocationblocks.go",
-		"block.minEndAge < b.age && block.minNotAfter < b.time", "false",
+		"block.minEndAge < b.age && block.minNotAfter < b.listedTime", "false",
 		"internal/state", "ListFollowsRevocationsAndExpiriesInEveryBlock",
 	},
 	{

@@ -22,3 +22,13 @@ Both streams ended with `ResourceExhausted`, so the client missed the next respo
 **Fix.** The CRL cannot be delivered, but its absence need not be silent. [The response is refused](../../agent-refusals.md), unless the caller's instances set `omit_crl`. `crl.pem` has the whole list.
 
 **Tests.** `TestBundlesResponseHasTheWholeRevocationListOrIsRefused` and `TestCallerGetsOnlyItsUsableCertificates` in `internal/agent/workloadapi`.
+
+**What a lost region adds.** A [move](../../../docs/authorization.md#moves) revokes each unexpired certificate of its instance. With renewal at 40% to 60% of the lifetime that is two on average and at most three, so 333,000 moves
+add 670,000 to a million entries: 15 to 22 MB. [Pages](../../paged-transfers.md) carry that to `crl.pem` and to Go clients. The Workload API holds the entries of about 95,000 moves. These ways out lose too:
+
+| Option | Why it fails |
+|---|---|
+| A move revokes nothing | The old holder may only be cut off, and would keep the instance's identity. |
+| Moves wait while the CRL is long | The failover would then take a certificate lifetime. |
+| Send the SVID with the last list that fitted | A caller that checks it accepts every certificate that was revoked since. |
+| Send it with an invented, unverifiable list, or with none | The agent cannot tell a caller that ignores CRLs from one that would then accept revoked peers. Only `omit_crl` says which it is. |
