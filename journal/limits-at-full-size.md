@@ -9,3 +9,34 @@ One machine saturates at 100,000 hosts, so these need separate machines:
 3. How long does a burst take while relays lie?
 4. What happens when a lost region returns?
 5. Why are correct leaders deposed?
+
+All figures are single runs of 652d57dc, with three sites 70 ms apart and seven replicas of four threads, as in [the runs for speed](speed-at-full-size.md).
+
+## 250,000 hosts
+
+`--hosts 250000 churn faulty-burst cold-restart`, on 74 machines with 36 relays. Nothing collapsed, no request failed, no lookup was refused and no live host was marked.
+
+| Phase | Time or p99 | Sockets on a replica | Dials of replicas |
+|---|---|---|---|
+| `churn` | 281 ms | 114 | 0 |
+| `faulty-burst` | 35.0 s | **984**, in the fifth or sixth second | 240,751 |
+| `cold-restart` | 53.9 s | **538** | 14,216 |
+
+So H5's 500 sockets are missed at this size. The hosts sent 1.9 million datagrams for grants. My guess is that some were dropped, so that with two replicas paused
+a host saw three silent ones and dialled with a ticket. The sockets would then be handshakes that were about to be refused. No counter separates those.
+
+## A burst behind lying relays
+
+`--faulty-relays 9 --relay-fault drop-outcomes faulty-burst`: half of the relays forward each request and withhold its outcome, and two replicas are paused.
+All 1,000,000 certificates arrived, half within 27 s, 90% within 74 s and the last after 142 s. No lookup was refused, and a replica had at most 245 sockets.
+The log had all entries after 43 s. The rest of the time, hosts worked through their relays, and the replicas signed each repeated request again, on 14 to 16 cores until 86 s.
+
+## A region's loss and return
+
+With 2,000 resolvers, `region-loss` left DNS after 27.8 s, with a p99 of 579 ms and no refusal. A change took 1,509 ms at p99, just above H4's 1.5 s.
+
+For the return, the network cut off the second site for 50 s of `--hosts 18000 --resolvers 18000 --agents 18 --duration 150s churn`, with 1,000,000 instances.
+Its 6,012 hosts were marked after 18 to 23 s, and no other host was. Half were back 11 s after the cut ended, 99.6% after 20 s and all after 30 s, each with one new incarnation.
+The generator knows no partitions, so it called the absent endpoints wrong, and that run checks no answer. A replica had 1,034 sockets at the return.
+
+That run showed that [the marks saturate relays](bugs/names/region-loss-saturates-relays.md) once every host resolves names. Such runs left DNS after 29.7 to 33.4 s.

@@ -76,7 +76,7 @@ I undid this in 95502bcf, expecting the state's filter of recent requests to mak
 The filter answers only for a request that names a recent log size, and a sparse host's last head is probably older.
 
 It is now undone for good. b31cca4c lets the filter reach back that far. The skip had also caused a bug, and its test had to allow one wasted request for each replay, where it again allows none.
-The runs at full size from e47f07ec on had the skip, and the lookup's cost with the longer filter is not measured.
+The runs at full size from e47f07ec on had the skip. Removing it again cost nothing that shows: 300,000 certificates took 11.1 to 12.1 s, against 11.2 to 13.9 s with it.
 
 ## The hosts of a slow relay
 
