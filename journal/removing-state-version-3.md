@@ -45,5 +45,6 @@ Names omit `Test`.
 | `names.HeartbeatsReachTheMembersDirectlyAndThroughARelay` | `SyncWithAHeartbeatIsAnsweredDirectlyAndThroughARelay` replaces it. It and the two other tests of that file build the syncs of 717bba9d themselves, so the two cases in which a host rejects a reply are gone. |
 | `StateVersion4RefusesEarlierPrograms`, `AgentRegistersAgainWhenStateVersion1Ends` | `ProgramsOfStateVersion3AreRefused` and `AgentRegistersWhenStateVersion1IsRaised` assert the new behaviour. |
 | `sim.NamesConvergeAfterARecoveryHasLostIncarnations`, `workloads.Roots` | The first keeps version 4 in place of 3. The second raises its genesis of version 1 before it starts an agent with services. |
+| `audit.ClientsResumeAfterARestoreFromALaggingMirror` | Its mirrors keep versions 2 and 3, and the lost entries now start with the raise to 4, which its agent needs. |
 | The case of version 2 in the agent's test of a superseded CRL | The delivery no longer reads the version. |
 | The tests on `mockcluster` | They run at the latest version. `RejectionIsUnknownWhileAReplicaMayHaveForwardedTheRequest` and `ApplyContinuesAfterARejectionWithAnUnknownOutcome` set version 4, the last that cancels no request. |

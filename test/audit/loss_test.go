@@ -76,6 +76,9 @@ func TestClientsResumeAfterARestoreFromALaggingMirror(t *testing.T) {
 			t.Parallel()
 			cluster, mirrorPath, auditPath := harness.StartCluster(t, devcluster.Options{StateVersion: test.stateVersion}), t.TempDir(), t.TempDir()
 			runReader(t, cluster, cluster.LogURL(1), "log", "mirror", mirrorPath).Expect(0)
+			if test.stateVersion < 4 { // The hosts need incarnations, so the lost entries include the raise.
+				harness.WaitUntil(t, "the version is raised", func() error { return cluster.RunSeptet("parameters", "set", "--state-version=4").Match(0) })
+			}
 			arguments := []string{"recover", "--timeout", harness.Timeout.String()}
 			if test.dropsEpoch {
 				rotateKey(cluster, 7)
