@@ -178,7 +178,9 @@ func (a *Attempt[K]) isCallOverdue(decline error) bool {
 // recordResult ends the call, and penalizes the replicas that the result proves slow or wrong.
 func (a *Attempt[K]) recordResult() {
 	call, caller, r, now := a.call, a.call.caller, a.replica, a.call.caller.getNow()
-	r.err, r.penaltyEnd, r.penaltyCount = nil, 0, 0
+	if a.startedAt >= r.demotedAt { // A demoted replica keeps its pending attempts, whose results do not refute the demotion.
+		r.err, r.penaltyEnd, r.penaltyCount = nil, 0, 0
+	}
 	if call.IsRedundant {
 		r.resultCount, r.resultAt, r.lastServedNumber = r.resultCount+1, now, max(r.lastServedNumber, a.number)
 	}
