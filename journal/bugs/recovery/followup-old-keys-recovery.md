@@ -12,6 +12,11 @@ admins sign now names these changes as lost if the control record has a state ve
 
 **Members: open, with a remedy.** The planner already gives the replicas the epoch chain of the machine on which it runs. The script's admin machine
 had not stored the link. The same steps succeed if `septet recover` runs on the enrolled host, which had, and the refusal now says so.
-If no host has the link, the cluster stays halted. Building the members from the replicas' settings was not tried.
+If no host has the link, the cluster stays halted, and no member has signed or changed anything.
+
+Building the members from the replicas' settings was not built, since it is unsafe. That plan would end the mirror's epoch, and so drop the later one, which has heads.
+A host or auditor that has verified one of them never accepts such a link, and the members cannot know that none exists.
+
+[Removing the code for those programs](../../removing-state-version-3.md) ends neither bug. The scripts start from key directories that 846c52b0 has written, and those still open.
 
 **Test.** `cli.TestDescriptionOfARecoveryNamesEachLoss`.
