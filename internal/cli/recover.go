@@ -73,7 +73,7 @@ func (s *session) runPlanner(ctx context.Context, run func(*planner.Planner) err
 	}
 	network := newPlannerNetwork(s.command.Context())
 	defer network.close()
-	err := run(planner.New(planner.Config{Network: network, Chain: s.Chain(), Addresses: s.host.Replicas, Timeout: s.timeout}))
+	err := run(planner.New(planner.Config{Network: network, Chain: s.Chain(), Addresses: s.host.Replicas, Timeout: s.timeout, CollectPages: state.CollectHistoryPages}))
 	if failure, isPlanned := errors.AsType[*planner.Error](err); isPlanned && recoveryExitCodes[failure.Cause] != 0 {
 		return &exitError{recoveryExitCodes[failure.Cause], err}
 	}

@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
+
+// loggedControlVersion is the first state version in which all members derive the same control record from a log.
+const loggedControlVersion = 4
 
 // selectControl takes the latest control record that more than f participants have executed, unless controlMember is set.
 // If no quorum accepts that, it takes the latest for which the participants hold the reports of more than f members.
@@ -115,7 +117,7 @@ func (s *survey) acceptsControl(plan *schema.RecoveryPlan, status *protocol.Reco
 	case plan.Control.Equal(&status.Control):
 		return true
 	case plan.ControlSize >= status.ControlSize:
-		return plan.ControlSize > status.LogSize || status.Phase == protocol.RecoveryApplying || !state.GetRules(status.Control.Parameters.StateVersion).RecoversByLink
+		return plan.ControlSize > status.LogSize || status.Phase == protocol.RecoveryApplying || status.Control.Parameters.StateVersion < loggedControlVersion
 	case floor == nil || s.kept == nil || s.kept.Tree != plan.Kept:
 		return false
 	default:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 	"github.com/lomafreight/septet/verify/verifytest"
@@ -149,7 +150,7 @@ func (f *fixture) resumeLog(recovery *schema.SignedRecovery) *schema.Head {
 }
 
 func (f *fixture) newPlanner() *Planner {
-	return New(Config{Network: f, Chain: f.genesisChain, Timeout: 8 * time.Second})
+	return New(Config{Network: f, Chain: f.genesisChain, Timeout: 8 * time.Second, CollectPages: state.CollectHistoryPages})
 }
 
 // requirePlan returns the approved request for options.

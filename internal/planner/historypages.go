@@ -4,9 +4,15 @@ import (
 	"slices"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
-	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
+
+// A PageCollector returns the pages of plan back to firstIndex, oldest first, and the ID for which findPage has returned nil, or zero.
+type PageCollector func(plan *schema.RecoveryPlan, firstIndex int64, findPage func(schema.HistoryPageID) *schema.HistoryPage) ([]*schema.HistoryPage, schema.HistoryPageID)
+
+func (p *Planner) fetchHistoryPages(s *survey, plan *schema.RecoveryPlan, firstIndex int64) (pages []*schema.HistoryPage, missing schema.HistoryPageID) {
+	return p.collectPages(plan, firstIndex, func(id schema.HistoryPageID) *schema.HistoryPage { return p.fetchHistoryPage(s, id) })
+}
 
 // fetchHistoryPage asks the participants in turn, and returns nil if none has the page.
 func (p *Planner) fetchHistoryPage(s *survey, id schema.HistoryPageID) *schema.HistoryPage {
@@ -32,7 +38,7 @@ func (p *Planner) selectHistoryPages(s *survey, plan *schema.RecoveryPlan) (warn
 	if plan.ControlSource != 0 { // The admins must see all that they take on one member's word.
 		return nil
 	}
-	pages, missing := state.CollectHistoryPages(plan, plan.Kept.Size, func(id schema.HistoryPageID) *schema.HistoryPage { return p.fetchHistoryPage(s, id) })
+	pages, missing := p.fetchHistoryPages(s, plan, plan.Kept.Size)
 	if len(pages) > 0 {
 		plan.FirstRepeatedIndex = max(pages[0].FirstIndex, plan.Kept.Size)
 	}
@@ -48,8 +54,10 @@ func (p *Planner) sendSignRequests(s *survey, asked []*member, request *protocol
 		member schema.MemberID
 		page   schema.HistoryPageID
 	}
-	pages, _ := state.LoadHistoryPages(&request.Plan, func(id schema.HistoryPageID) *schema.HistoryPage { return p.fetchHistoryPage(s, id) })
-	findPage, isSupplied := state.FindPagesIn(pages), map[supply]bool{}
+	if plan := &request.Plan; plan.FirstRepeatedIndex != 0 {
+		p.fetchHistoryPages(s, plan, plan.FirstRepeatedIndex)
+	}
+	isSupplied := map[supply]bool{}
 	replies := make([]Reply, len(asked))
 	for remaining := asked; len(remaining) > 0; {
 		var signCalls, storeCalls []Call
@@ -61,7 +69,7 @@ func (p *Planner) sendSignRequests(s *survey, asked []*member, request *protocol
 			member := remaining[index]
 			if missing, isMissing := reply.Message.(*protocol.MissingHistoryPage); isMissing {
 				reply.Message, reply.Err = nil, schema.Refuse(schema.Unavailable, "it lacks page %d of the lost revocations", missing.ID.Number)
-				if page := findPage(missing.ID); page != nil && !isSupplied[supply{member.ID, missing.ID}] {
+				if page := p.pages[missing.ID]; page != nil && !isSupplied[supply{member.ID, missing.ID}] {
 					isSupplied[supply{member.ID, missing.ID}] = true
 					supplied = append(supplied, member)
 					storeCalls = append(storeCalls, Call{member.answeredAddress, &protocol.StoreHistoryPage{Page: *page}})

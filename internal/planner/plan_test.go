@@ -158,7 +158,9 @@ func TestRootIsReplacedOnlyIfNoCRLCanListTheLoss(t *testing.T) {
 func TestControlRecordNeedsMoreThanFMembersOrTheAdminsWord(t *testing.T) {
 	f := newFixture(t)
 	size := f.log.Size()
-	changeControl := func(r *fakeReplica) { r.status.Control.LastMemberID, r.status.ControlSize, r.status.ExecutedSize = 20, size+2, size+2 }
+	changeControl := func(r *fakeReplica) {
+		r.status.Control.LastMemberID, r.status.ControlSize, r.status.ExecutedSize = 20, size+2, size+2
+	}
 	requireLastMemberID := func(options Options, expected schema.MemberID) {
 		t.Helper()
 		if id := f.requirePlan(options).Plan.Control.LastMemberID; id != expected {

@@ -57,14 +57,17 @@ type Config struct {
 	Addresses []string
 	// Timeout bounds the wait in Plan, and each of the waits in Submit.
 	Timeout time.Duration
+	// CollectPages is state.CollectHistoryPages, which reads the key state of a control record.
+	CollectPages PageCollector
 }
 
 // A Planner is not safe for concurrent use.
 type Planner struct {
-	network   Network
-	timeout   time.Duration
-	chain     *verify.Chain
-	addresses []string
+	network      Network
+	timeout      time.Duration
+	collectPages PageCollector
+	chain        *verify.Chain
+	addresses    []string
 	// heads holds the verified heads that no recovery in chain has dropped, by ascending size.
 	heads []*schema.Head
 	// failures holds the failed reply of each address that has not answered since the start of the last SyncChain.
@@ -78,7 +81,7 @@ type Planner struct {
 
 // New returns a Planner that has made no call yet.
 func New(config Config) *Planner {
-	p := &Planner{network: config.Network, timeout: config.Timeout, failures: map[string]Reply{}, pages: map[schema.HistoryPageID]*schema.HistoryPage{}}
+	p := &Planner{network: config.Network, timeout: config.Timeout, collectPages: config.CollectPages, failures: map[string]Reply{}, pages: map[schema.HistoryPageID]*schema.HistoryPage{}}
 	p.setChain(config.Chain)
 	for _, address := range config.Addresses {
 		p.addAddress(address)

@@ -49,7 +49,7 @@ func (v *View) ListHistoryPages() iter.Seq[*schema.HistoryPage] {
 }
 
 // A PageFinder returns an untrusted page, or nil.
-type PageFinder func(schema.HistoryPageID) *schema.HistoryPage
+type PageFinder = func(schema.HistoryPageID) *schema.HistoryPage
 
 // FindPagesIn returns the PageFinder of pages.
 func FindPagesIn(pages []*schema.HistoryPage) PageFinder {

@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/planner"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 	"github.com/lomafreight/septet/verify"
 )
@@ -24,7 +25,7 @@ var errUnreachable = errors.New("no replica has answered")
 func (c *Cluster) NewPlanner() *planner.Planner {
 	chain, err := verify.NewChain(c.Genesis, c.Genesis.Hash())
 	c.require(err)
-	config := planner.Config{Network: plannerNetwork{c}, Chain: chain, Timeout: plannerTimeout}
+	config := planner.Config{Network: plannerNetwork{c}, Chain: chain, Timeout: plannerTimeout, CollectPages: state.CollectHistoryPages}
 	for _, replica := range c.Replicas {
 		config.Addresses = append(config.Addresses, replica.Address)
 	}
