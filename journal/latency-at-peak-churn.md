@@ -139,7 +139,7 @@ A run of 20 s with that fault still misses 400 ms.
 
 A healthy p99 of 250 needs fewer hand-offs or quieter machines. Cosigning and signing at the prepare, with a rollback, would save one message delay and three hand-offs, and changes the safety argument.
 
-The leader's site matters by 35 ms for a third of the hosts, and nothing returns the leadership to the largest site. An enrolment of 100,000 hosts in 10 s once replaced three correct leaders in a second.
+The leader's site matters by 35 ms for a third of the hosts, and nothing returns the leadership to the largest site. An enrolment of 100,000 hosts in 10 s once [replaced three correct leaders](bugs/consensus/enrolment-deposes-leaders.md) in a second.
 
 A relay could sample a demoted replica at a light load, to end a false demotion early.
 

@@ -91,9 +91,11 @@ forward and time them. Under load they do so only for control operations, and fo
 | Margin | 25 ms | 25 ms | more if the decision would get under 75 ms |
 | Round trips | 1 | 2, or 3¼ after the member has sent a bundle | the time within which a quorum answers |
 | Slow steps | 3 | 5 | the member's slowest recent write, event loop delay, or commit of a decided slot less one round trip |
+| Verification, unless the load is light | 2 | 2 | the member's slowest recent check of a proposal's requests, up to 250 ms |
 | Each queued request, up to 512 | 0.25 ms | 0.25 ms | the member's own queue; beyond 64, without those that distance keeps in the window at 2,000 a second |
 | Each further request in progress | 0 | 0.15 ms | up to two thirds of a round trip in all |
 
+The timers stand still while decided slots wait and no head has committed for a round trip and 250 ms.
 Time during which any request is past a deadline is **lateness**, and so is a missing heartbeat. A member complains once
 lateness adds up to one proposal deadline, or ten slow steps if that is more; that budget refills in 30 s. It also complains once a request of its own, outside a bundle, has had no proposal for a deadline and a budget; [for a deadline alone](view-change-latency.md) if the leader is unusually silent, or has inherited both the request and a spent budget. With sites 20 ms apart a
 leader that stalls is replaced after about 110 ms. A view ends on f+1 complaints. After more than f view changes in quick
@@ -115,9 +117,7 @@ Once a batch of mostly refused requests is executed, it no longer counts as a sl
 
 ## Open
 
-- A leader can pad batches above 8 KiB within its allowance of waste, and starve two members. Their fetch delays the committed
-  head, which extends every deadline. In the simulator that does not keep two such leaders in office (table below). One that pads only
-  some batches is not measured.
+- A leader can pad batches above 8 KiB and starve two members. Their fetch [delays a head](bugs/consensus/starved-members-extend-deadlines.md) by up to half a round trip, which counts as a slow step.
 - A member learns that all disks have become slow only from its own write, so the first such stall replaces one leader.
 - A site that reaches only four members gets proposals, but no quorum of votes or shares. Its hosts must use another site.
 

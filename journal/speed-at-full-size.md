@@ -97,6 +97,6 @@ This is the third run of ce4f26b9, which had the least stolen time.
 ## Open
 
 - **Correct leaders are deposed.** With the changes that happened in 2 of 6 healthy churn phases and 2 of 9 first issuances, and never in an enrolment. The base had none in 3 churn phases and 6 first issuances, and lost two leaders in each of 3 of 6 enrolments.
-  In the quiet run three members found the decisions late against deadlines of 238 to 260 ms. The second fsync may have used up that margin. The cause is not traced.
+  In the quiet run three members found the decisions late against deadlines of 238 to 260 ms. A later trace showed that [the leader's own machine was slow](bugs/consensus/correct-successor-deposed.md#the-first-leader).
 - A member that was 240,000 entries behind at the start of a cold restart needed 20 s to open its data, and served nothing during the burst.
 - H10 is as before: 71, 71 and 59% of the commits reach a caller, against 85, 68 and 59. A quiet host's longest wait was 10.2, 14.7 and 13.5 s, against 6.4, 12.1 and 8.4, which is worse in each pair.

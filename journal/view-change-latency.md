@@ -109,7 +109,7 @@ A search of 60 pairs at 400 certificates a second found a worse one without a vi
 An independent tester read these changes and those of signing, and found no way to fork the log, lose a batch, crash a replica or stop progress. That is a reading and a sample, and no proof.
 It found two regressions beside the view change: [a signer that forges its log size](bugs/consensus/liar-forges-its-progress.md), and [a leader that repeats its own bundle](bugs/consensus/leader-repeats-its-own-bundle.md).
 
-- **Liars can still force an excessive reservation.** With `overrun-window` the leader fills the slots of one correct member and resigns, and the liars withhold their view changes. At 70 ms and 300 requests a second
+- **Liars could still force an excessive reservation,** which is [now fixed](bugs/consensus/correct-successor-deposed.md). With `overrun-window` the leader fills the slots of one correct member and resigns, and the liars withhold their view changes. At 70 ms and 300 requests a second
   that replaced the correct successor too, with a p99 of 388 to 565 ms. The stalling pair gives 550. Before these changes `reserve-slots` alone replaced correct successors, and gave up to 828.
 - **Correct successors are replaced less often.** Twelve simulated cases, at 20, 70 and 200 ms, had 18 view changes in place of 29. At 200 ms one paused leader still costs two.
 - **A leader's pause is tolerated about as before.** At 2,550 requests a second, 100 ms replaced no leader in either version, and 150 ms did in both.
