@@ -115,10 +115,12 @@ func (d *download) startAssembly(long *protocol.LongRevocationList) {
 
 func (d *download) fetchPage() {
 	t := d.tracker
+	if err := d.scope.Err(); err != nil {
+		d.interrupt(err)
+		return
+	}
 	d.continueInterrupted()
 	switch held := t.GetList(); {
-	case d.scope.Err() != nil:
-		d.interrupt(d.scope.Err())
 	case held.getIndex() > d.initialList.getIndex() && held.getIndex() >= d.query.MinIndex: // Another download has ended.
 		d.initialList = held
 		d.progress = &progress{base: held.makeBase(), mayBeInconsistent: true}
