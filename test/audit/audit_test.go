@@ -44,7 +44,9 @@ func TestAuditorFollowsTheCluster(t *testing.T) {
 		}
 		return nil
 	})
-	run("audit", "--once", "--dir", directory).Expect(exitFailure, "in use")
+	run("audit", "--dir", directory).Expect(exitFailure, "in use")
+	run("audit", "--once", "--dir", directory, "--watch", "billing").Expect(exitFailure, "in use")
+	run("audit", "--once", "--dir", directory).Expect(0, "verified")
 	harness.Check(t, auditor.Stop())
 	if text := harness.ReadFile(t, logPath); strings.Contains(text, `"instance":"b1"`) {
 		t.Fatalf("the resumed auditor repeats an alert:\n%s", text)

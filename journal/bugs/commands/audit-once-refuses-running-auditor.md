@@ -14,4 +14,4 @@ Handing over the lock between two passes would be simpler, but the running audit
 
 **Cost.** A second copy of the state in memory, and a wait of up to the running auditor's `--interval`.
 
-**Test.** `TestSinglePassSharesTheDirectoryOfARunningAuditor` in `internal/log/audit`.
+**Test.** `TestSinglePassSharesTheDirectoryOfARunningAuditor` in `internal/log/audit`, and `TestAuditorFollowsTheCluster` in `test/audit`.
