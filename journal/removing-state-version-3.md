@@ -28,6 +28,7 @@ at the raise would remove those of every live host until its agent has retried. 
 | `names/heartbeats_v4.go` | A host of 717bba9d sends heartbeats in its syncs for a time after the raise to version 4, and that release's relays and replicas forward those of any host. If new replicas refused them, one host could fail the rounds of an old relay. They are opaque now. A new replica attests to them and never votes, so a mark by old replicas still needs one that has received them. |
 | `peermsg.LivenessV3` | Replicas of 717bba9d send it. It is ignored. |
 | The version checks of `names/sections.go`, and the CRL's poll | Without them a lookup or a CRL at version 1 to 3 would be wrong. |
+| No shared signature at version 1 | The simulator's recoveries from version 1 issue certificates without terms. Seed 7178 of `sweep -recovery` failed without the check. |
 | The replica's waits for an activation before version 3 | A pending membership change must end before the raise. |
 
 ## Deleted and changed tests

@@ -49,7 +49,7 @@ func (e *execution) startAttempt(head *schema.Head) {
 		return
 	}
 	issue, isShared := operation.(*schema.Issue)
-	isShared = isShared && len(signers) == 1
+	isShared = isShared && len(signers) == 1 && head.Seal.StateVersion >= 2
 	sendSigned := func() {
 		e.sendUntilFinal(head, request, signers, func(result *Result, err error) {
 			if isShared {

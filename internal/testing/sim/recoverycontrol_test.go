@@ -398,9 +398,13 @@ func TestMembersRefuseAControlRecordThatNoQuorumHasLogged(t *testing.T) {
 			requireRefusal(t, forge(func(plan *schema.RecoveryPlan) { plan.ControlSize = plan.Kept.Size }), "another control record", cluster.Replicas...)
 			if request.Plan.Control.HasReports() {
 				for name, editPlan := range map[string]func(*schema.RecoveryPlan){
-					"no source":       func(*schema.RecoveryPlan) {},
-					"source":          func(plan *schema.RecoveryPlan) { plan.ControlSource = 1 },
-					"earlier version": func(plan *schema.RecoveryPlan) { plan.Control.Parameters.StateVersion = 4 },
+					"no source": func(*schema.RecoveryPlan) {},
+					"source":    func(plan *schema.RecoveryPlan) { plan.ControlSource = 1 },
+					"earlier version": func(plan *schema.RecoveryPlan) {
+						const emptyHistoryLength = 1 + 8 + 2 + 40 // It follows the format version, and a record of version 4 must lack it.
+						plan.Control.Parameters.StateVersion = 4
+						plan.Control.KeyState = slices.Delete(plan.Control.KeyState, 1, 1+emptyHistoryLength)
+					},
 				} {
 					t.Log(name)
 					requireRefusal(t, forge(func(plan *schema.RecoveryPlan) {
