@@ -94,6 +94,9 @@ A source served at 8 MiB/s while clients waited, and so exactly when the quorum 
 | View changes | 4, 4, 4 | 0, 0, 0 |
 | The whole storm, s | 33.8, 30.0, 29.9 | 27.8, 26.9, 22.7 |
 
+Six later runs took 9.1 to 10.4 s. In five of them the member needed 3 to 4 s for its first goal of 70,000 entries, which was a head that had waited in its connections, and 5 s for the other 385,000.
+That is 77,000 a second. The replay alone does 100,000 to 130,000 on four cores, and no more in pieces of 46,000 entries than of 5,700, so replies are not joined.
+
 ## Open
 
 - The three changes were not timed apart. The factor of two is an estimate from 30 s for a snapshot of 3.3 million leaves.

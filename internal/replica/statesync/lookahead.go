@@ -88,7 +88,7 @@ func (c *catchUp) fillLookahead() {
 	}
 	// The entries before start are fetched or expected. Unless isEndKnown, start is a guess.
 	start, isEndKnown, previousSource := l.replayed.end, true, l.replayed.source
-	for position := 0; position < maxLaterFetches; position++ {
+	for position := range maxLaterFetches {
 		if position == len(l.fetches) || isEndKnown && start < l.fetches[position].Start {
 			source, queuedCount := c.selectLaterSource(start, previousSource)
 			if start >= c.goal.Size || source == 0 {
