@@ -52,14 +52,15 @@ rule of the members: from 49 on. That doubles the port and alias leaves of a lar
 
 ## Names without a live endpoint
 
-Consul's API must tell the members that are kept of dead hosts from live ones, and DNS an alias with only withdrawn endpoints from an unknown one. A name's members are all
-live or all down, so one bit answers both. From state version 5 it is one leaf in the section of details, which changes with the first or last live endpoint.
+Consul's API must tell the members that are kept of dead hosts from live ones, and DNS an alias with only withdrawn endpoints from an unknown one. From state version 5,
+each such member of a service has one more leaf in the section of details, and so has such an alias.
 
 | Option that lost | Why |
 |---|---|
-| A section for that leaf | A fourth selector for each service of Consul's API, so an agent would follow 1,000 services instead of 1,300. |
+| One leaf for the service | [It cannot describe a transition](bugs/connectors/consul-fails-live-instances-in-transition.md), whose members are both live and down. |
+| A section for those leaves | A fourth selector for each service of Consul's API, so an agent would follow 1,000 services instead of 1,300. |
 | Kept members also in the withdrawn section | A program that joins the two lookups would get them twice. |
-| A section of the endpoints that are down, which resolvers choose | It would also end the rewriting of a service at its last mark, but changes every lookup. The leaf depends only on counts, so it does not hinder that. |
+| A section of the endpoints that are down, which resolvers choose | It would also end the rewriting of a service at its last mark, but changes every lookup. |
 
 ## What went wrong
 

@@ -32,8 +32,8 @@ No logged batch of state version 4 may replay differently, so that version keeps
 "Large" still follows the true number of members, so the local sections agree with the members under every head. The index records each endpoint's status, and sorts a
 name's keys by it at the first need, so a step reads only the records that it moves. I first kept all names sorted, which added half to the serial time of a region's loss. A name always has a member if it has an endpoint that is down.
 
-**Cost.** Dead members leave after the first live endpoint has arrived, at about 1,300 plain endpoints or 48 with 64 tags in a batch. Until the last has left, the name keeps the leaf that
-says that its members are down, so Consul's API shows the live ones as critical too. The other choice shows dead ones as passing. In the other direction, a tag can lack members for those batches.
+**Cost.** Dead members leave after the first live endpoint has arrived, at about 1,300 plain endpoints or 48 with 64 tags in a batch. Until the last has left, DNS gives them too. Consul's API
+[tells them from the live ones](bugs/connectors/consul-fails-live-instances-in-transition.md). In the other direction, a tag can lack members for those batches.
 
 ## Who pays
 
@@ -50,7 +50,7 @@ Charging its true length would refuse an honest host for minutes after one regis
 | A request that changes a layout | up to 48 endpoints | Many removals in one batch can each do that, in as many services of exactly that size. The bucket bounds repetition. |
 | The first change of a large name's layout | sorts its keys, in memory | The result is kept while the name has a withdrawn endpoint. |
 | Stale timers of renewed leases | one read each, in the batch whose age passes them | A restored replica lacks them, so no rule can count them. They fall due at the rate at which they were issued. |
-| The raise to version 5 | a pass over the services' counts, and a leaf for each one without a live endpoint | It happens once. |
+| The raise to version 5 | a pass over the services' counts, and a leaf for each member that is down | It happens once. |
 | A root rotation, the loss of a relay grant, the expiry of a host's tombstone | a scan of the groups, the relays or the tokens | Only operators create those. |
 | Marks of state version 3 | the leases of each host | They end with the last endpoint of that version. |
 

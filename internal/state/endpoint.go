@@ -38,7 +38,7 @@ func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string,
 		endpoint := schema.Endpoint{InstanceName: i.Name, Address: address, Datacenter: datacenter}
 		leaves = append(leaves, nametrie.Leaf{Endpoint: endpoint, Section: nametrie.Section{Kind: kind, Label: label}})
 	}
-	// The copies come last, since a change of size keeps the other leaves.
+	// The copies follow their originals, since a change of size keeps the other leaves.
 	addLocalCopies := func(originals []nametrie.Leaf) {
 		for _, leaf := range originals {
 			leaves = append(leaves, nametrie.Leaf{Endpoint: leaf.Endpoint, Section: leaf.Section.GetLocal(datacenter)})
@@ -79,6 +79,9 @@ func (i *instance) appendLeaves(leaves []nametrie.Leaf, name, datacenter string,
 		addLocalCopies(leaves[memberIndex:])
 	} else if layout.isLarge {
 		addLocalCopies(leaves[memberIndex : memberIndex+1])
+	}
+	if layout.flagsDownMembers && i.IsHostDown {
+		addLeaf(nametrie.Details, "", nametrie.DownFlag)
 	}
 	return leaves
 }
@@ -138,8 +141,11 @@ func (t *transaction) replaceLeaves(name, datacenter string, before *instance, o
 	return max(len(s.oldLeaves), len(s.newLeaves))
 }
 
-func (t *transaction) updateUnavailabilityLeaf(name string, isUnavailable bool) {
-	if leaf := nametrie.MakeUnavailabilityLeaf(name); isUnavailable {
+func (t *transaction) updateUnavailabilityLeaf(name string, wasFlagged, isFlagged bool) {
+	if wasFlagged == isFlagged {
+		return
+	}
+	if leaf := nametrie.MakeUnavailabilityLeaf(name); isFlagged {
 		t.names.setLeaf(&leaf)
 	} else {
 		t.names.deleteLeaf(&leaf)
@@ -157,12 +163,20 @@ func (t *transaction) updateDualStackList(service string, wasListed, isListed bo
 	}
 }
 
-// upgradeNames adds the leaves of large services when the rules next replace previous.
+// upgradeNames adds the leaves of large names, and of those without a live endpoint, when the rules next replace previous.
 func (t *transaction) upgradeNames(previous, next *Rules) {
-	mayBeLarge := func(counts *endpointCounts) bool { return counts.getTotal() > nametrie.SampleSize }
-	for _, name := range t.indexes.services.listNames(t.records, mayBeLarge) { // the trie does not record the order
+	changesLargeNames := next.SamplesLargeServices != previous.SamplesLargeServices || next.HasLocalPortsAndAliases != previous.HasLocalPortsAndAliases
+	addsFlags := next.FlagsUnavailableNames && !previous.FlagsUnavailableNames
+	if !changesLargeNames && !addsFlags {
+		return
+	}
+	mayChange := func(counts *endpointCounts) bool {
+		return changesLargeNames && counts.getTotal() > nametrie.SampleSize || addsFlags && counts.isUnavailable()
+	}
+	for _, name := range t.indexes.services.listNames(t.records, mayChange) { // the trie does not record the order
 		summary := loadSummary(t.records, name, t.indexes.services.getService(name).counts)
 		t.changeLayout(name, trie.Key{}, summary.getLayout(previous), summary.getLayout(next))
 		t.updateDualStackList(name, summary.isListedAsDualStack(previous), summary.isListedAsDualStack(next))
+		t.updateUnavailabilityLeaf(name, summary.isFlagged(name, previous), summary.isFlagged(name, next))
 	}
 }

@@ -142,7 +142,7 @@ func TestNameWithoutALiveEndpointIsFlaggedFromVersion5(t *testing.T) {
 		var flagged []string
 		for _, name := range []string{"@wiki", "web-blue", "web-green"} {
 			leaf := nametrie.MakeUnavailabilityLeaf(name)
-			if _, isFlagged := h.getView().Names().Get(leaf.GetKey()); isFlagged {
+			if _, isFlagged := h.getView().Names().Get(leaf.GetKey()); isFlagged || len(h.listDownMembers(name)) > 0 {
 				flagged = append(flagged, name)
 			}
 		}
@@ -162,8 +162,10 @@ func TestNameWithoutALiveEndpointIsFlaggedFromVersion5(t *testing.T) {
 	blue.reopen()
 	requireFlaggedNames("")
 	greenName := schema.InstanceName{Service: "web-green", Instance: "a"}
-	h.accept(green.signEndpoint(greenName, "10.0.0.1:1", &schema.EndpointOptions{IsUnhealthy: true}))
-	requireFlaggedNames("web-green")
+	h.accept(green.signEndpoint(greenName, "10.0.0.1:1", &schema.EndpointOptions{IsUnhealthy: true, Aliases: []string{"wiki"}}))
+	requireFlaggedNames("")
+	h.accept(h.sign("h1", &schema.Release{Name: schema.InstanceName{Service: "web-blue", Instance: "a"}}))
+	requireFlaggedNames("@wiki")
 	h.accept(h.sign("h2", &schema.Release{Name: greenName}))
 	requireFlaggedNames("")
 	h.requireModelAgrees()

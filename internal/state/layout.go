@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/state/nametrie"
@@ -43,6 +44,8 @@ type serviceLayout struct {
 	isLarge bool
 	// hasLocalPortsAndAliases is isLarge from the state version on that has those sections.
 	hasLocalPortsAndAliases bool
+	// flagsDownMembers is set from the state version on that has nametrie.DownFlag.
+	flagsDownMembers bool
 }
 
 // A serviceSummary determines the layout of a service or alias, and the leaves that describe it as a whole.
@@ -83,7 +86,7 @@ func (s *serviceSummary) isLarge(rules *Rules) bool {
 
 func (s *serviceSummary) getLayout(rules *Rules) serviceLayout {
 	isLarge := s.isLarge(rules)
-	return serviceLayout{keptEnd: s.kept.End, isLarge: isLarge, hasLocalPortsAndAliases: isLarge && rules.HasLocalPortsAndAliases}
+	return serviceLayout{keptEnd: s.kept.End, isLarge: isLarge, hasLocalPortsAndAliases: isLarge && rules.HasLocalPortsAndAliases, flagsDownMembers: rules.FlagsUnavailableNames}
 }
 
 // isListedAsDualStack reports whether nametrie.DualStackService lists the service.
@@ -91,9 +94,9 @@ func (s *serviceSummary) isListedAsDualStack(rules *Rules) bool {
 	return s.isLarge(rules) && s.countMembers().ipv4 > 0 && s.countMembers().ipv6 > 0
 }
 
-// isUnavailable reports whether there are endpoints and none is up, or a member is down.
-func (s *serviceSummary) isUnavailable() bool {
-	return s.counts.isUnavailable() || s.kept.Counts.getTotal() > 0
+// isFlagged reports whether name has the leaf of nametrie.MakeUnavailabilityLeaf.
+func (s *serviceSummary) isFlagged(name string, rules *Rules) bool {
+	return rules.FlagsUnavailableNames && s.counts.isUnavailable() && strings.HasPrefix(name, schema.AliasPrefix)
 }
 
 // isUnavailable reports whether there are endpoints, and each is unhealthy or on a host that is down.
@@ -153,9 +156,7 @@ func (t *transaction) moveKeptEnd(name string, summary *serviceSummary, maxCount
 func (t *transaction) publishSummary(name string, skippedKey trie.Key, before, after *serviceSummary) {
 	rules := t.cluster.getRules()
 	t.changeLayout(name, skippedKey, before.getLayout(rules), after.getLayout(rules))
-	if rules.FlagsUnavailableNames && before.isUnavailable() != after.isUnavailable() {
-		t.updateUnavailabilityLeaf(name, after.isUnavailable())
-	}
+	t.updateUnavailabilityLeaf(name, before.isFlagged(name, rules), after.isFlagged(name, rules))
 	t.updateDualStackList(name, before.isListedAsDualStack(rules), after.isListedAsDualStack(rules))
 	if after.isInTransition() {
 		t.storeRecord(kindTransition.nameKey(name), &transition{name, after.kept})
@@ -191,7 +192,7 @@ func (t *transaction) changeLayout(name string, skippedKey trie.Key, previous, n
 // listRewrittenKeys returns the keys of the instances whose leaves differ between two layouts. Earlier state versions count all leaves of name.
 func (t *transaction) listRewrittenKeys(name string, previous, next serviceLayout) []trie.Key {
 	services := &t.indexes.services
-	if !t.rules.BoundsEndpointWork {
+	if !t.rules.BoundsEndpointWork || previous.flagsDownMembers != next.flagsDownMembers {
 		return services.keys.listKeys(services.getService(name).keys)
 	}
 	start, end := previous.keptEnd, next.keptEnd

@@ -16,10 +16,12 @@ func (h *harness) countMembers(service string) int {
 	return len(nametrie.ListEndpoints(h.getView().Names(), service))
 }
 
-func (h *harness) isFlaggedUnavailable(name string) bool {
-	leaf := nametrie.MakeUnavailabilityLeaf(name)
-	_, isFlagged := h.getView().Names().Get(leaf.GetKey())
-	return isFlagged
+func (h *harness) listDownMembers(service string) map[string]bool {
+	var leaves []schema.Endpoint
+	for _, value := range h.getView().Names().Scan(nametrie.ServicePrefix(nametrie.Section{Kind: nametrie.Details}.GetSubtreeName(service))) {
+		leaves = append(leaves, decodeRecord[nametrie.Leaf](value).Endpoint)
+	}
+	return nametrie.ListDownMembers(leaves)
 }
 
 func (h *harness) setOperationRate(operationsPerMinute uint32) {
@@ -41,7 +43,8 @@ func TestMarkedEndpointsJoinAndLeaveTheMembersInSteps(t *testing.T) {
 
 	h.accept(live.signRegister("live", otherAddress))
 	requireEqual(t, "members after one step", h.countMembers("web-shop"), 1+instanceCount-maxMovedEndpoints)
-	requireEqual(t, "flag while a member is down", h.isFlaggedUnavailable("web-shop"), true)
+	requireEqual(t, "members that are down", len(h.listDownMembers("web-shop")), instanceCount-maxMovedEndpoints)
+	requireEqual(t, "flag of the live member", h.listDownMembers("web-shop")["live"], false)
 	h.follower = h.restoreMachine()
 	h.execute()
 	h.accept(live.signDeregister("live"))
@@ -51,7 +54,7 @@ func TestMarkedEndpointsJoinAndLeaveTheMembersInSteps(t *testing.T) {
 	h.accept(live.signRegister("live", otherAddress))
 	h.drainQueues()
 	h.requireAddresses("web-shop", otherAddress)
-	requireEqual(t, "flag after the last step", h.isFlaggedUnavailable("web-shop"), false)
+	requireEqual(t, "members that are down after the last step", len(h.listDownMembers("web-shop")), 0)
 	h.checkInvariants()
 	h.requireModelAgrees()
 }

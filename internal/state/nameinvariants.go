@@ -50,7 +50,7 @@ func (c *invariantChecker) deriveInstanceLeaves() (leaves []nametrie.Leaf) {
 		for _, name := range listChangedNames(new(instance), record) {
 			summary := loadSummary(c.view.records, name, c.indexes.services.getService(name).counts)
 			leaves = record.appendLeaves(leaves, name, c.hosts[record.Host].Datacenter, summary.getLayout(rules))
-			if rules.FlagsUnavailableNames && summary.isUnavailable() {
+			if summary.isFlagged(name, rules) {
 				leaves = append(leaves, nametrie.MakeUnavailabilityLeaf(name))
 			}
 			if name == record.Name.Service && summary.isListedAsDualStack(rules) && nametrie.CanListAsDualStack(name) {

@@ -163,7 +163,7 @@ type Rules struct {
 
 	// State version 5: services and their hosts.
 
-	// A service or alias that has endpoints, of which none is up, has the leaf of nametrie.MakeUnavailabilityLeaf.
+	// An alias that has endpoints, of which none is up, has the leaf of nametrie.MakeUnavailabilityLeaf. A member of a service that is down has a nametrie.DownFlag.
 	FlagsUnavailableNames bool `since:"5"`
 	// A serial number leaves the CRL only after a list that starts after its expiry (RFC 5280, 3.3).
 	ListsRevocationsPastExpiry bool `since:"5"`
@@ -195,14 +195,7 @@ func (s *cluster) getRules() *Rules { return GetRules(s.Parameters.StateVersion)
 // migrateState converts the state in the batch that replaces the rules previous with next, before the parameters change.
 func (t *transaction) migrateState(previous, next *Rules) {
 	cluster := t.editCluster()
-	if next.SamplesLargeServices != previous.SamplesLargeServices || next.HasLocalPortsAndAliases != previous.HasLocalPortsAndAliases {
-		t.upgradeNames(previous, next)
-	}
-	if next.FlagsUnavailableNames && !previous.FlagsUnavailableNames {
-		for _, name := range t.indexes.services.listNames(t.records, (*endpointCounts).isUnavailable) { // the trie does not record the order
-			t.updateUnavailabilityLeaf(name, true)
-		}
-	}
+	t.upgradeNames(previous, next)
 	if next.SequencesMemberRequests && !previous.SequencesMemberRequests { // earlier versions did not record activations
 		t.supersedeMemberRequests(cluster.Replicas)
 	}

@@ -179,12 +179,13 @@ func listInstances(sections [3][]schema.Endpoint) (entries []healthEntry, err er
 	if err != nil {
 		return nil, err
 	}
-	memberStatus := passing
-	if nametrie.IsUnavailable(details) { // Only DNS keeps the endpoints of hosts that are down.
-		memberStatus = critical
-	}
-	for index, status := range []checkStatus{memberStatus, critical} {
-		for _, endpoint := range sections[index] {
+	isDown := nametrie.ListDownMembers(sections[2])
+	for index, section := range sections[:2] {
+		for _, endpoint := range section {
+			status := passing
+			if sectionKinds[index] == nametrie.Withdrawn || isDown[endpoint.Instance] { // Only DNS keeps the endpoints of hosts that are down.
+				status = critical
+			}
 			entries = append(entries, newHealthEntry(endpoint, status, details[endpoint.Instance]))
 		}
 	}

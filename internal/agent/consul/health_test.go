@@ -86,7 +86,11 @@ func TestListFollowsNamesAndStatuses(t *testing.T) {
 	}
 	upper, lower := makeLeaves("h1", `{"Name": "Order-API", "Port": 80, "Tags": ["a"]}`), makeLeaves("h2", `{"Name": "order-api", "Port": 80, "Tags": ["b"]}`)
 	requireList("map[Order-API:[a]]", "Order-API/h1:passing", upper...)
-	requireList("map[Order-API:[a]]", "Order-API/h1:critical", upper[0], upper[1], nametrie.MakeUnavailabilityLeaf("order-api"), nametrie.MakeUnavailabilityLeaf("@wiki"))
+	downFlag := upper[1]
+	downFlag.Address = nametrie.DownFlag
+	requireList("map[Order-API:[a]]", "Order-API/h1:critical", upper[0], upper[1], downFlag, nametrie.MakeUnavailabilityLeaf("@wiki"))
+	requireList("map[Order-API:[a] order-api:[b]]", "Order-API/h1:critical order-api/h2:passing", upper[0], upper[1], downFlag, lower[0], lower[1])
+	requireList("map[order-api:[]]", "order-api/10.0.0.1:critical", upper[0], downFlag)
 	requireList("map[Order-API:[a]]", "Order-API/h1:passing", upper...)
 	upper[0].Section.Kind = nametrie.Withdrawn
 	requireList("map[Order-API:[a] order-api:[b]]", "Order-API/h1:critical order-api/h2:passing", slices.Concat(upper, lower)...)

@@ -133,14 +133,6 @@ func (l *serviceList) applyChanges(next trie.Trie, head *schema.Head) error {
 			if changed[leaf.Service] == nil {
 				changed[leaf.Service] = map[string]bool{}
 			}
-			if leaf == nametrie.MakeUnavailabilityLeaf(leaf.Service) { // It decides the status of the members in every datacenter.
-				for name, datacenter := range l.datacenters {
-					if datacenter.services[leaf.Service] != nil {
-						changed[leaf.Service][name] = true
-					}
-				}
-				continue
-			}
 			changed[leaf.Service][leaf.Datacenter] = true
 			if listed := l.ensureService(leaf.Datacenter, leaf.Service); leaf.Section.Kind != nametrie.Details {
 				listed.endpointCount += difference
@@ -179,6 +171,9 @@ func groupDetails(chunks []schema.Endpoint) (map[string]map[string]*nametrie.End
 	}
 	grouped := map[string]map[string]*nametrie.EndpointDetails{}
 	for _, chunk := range chunks {
+		if chunk.Address == nametrie.DownFlag {
+			continue
+		}
 		if grouped[chunk.Datacenter] == nil {
 			grouped[chunk.Datacenter] = map[string]*nametrie.EndpointDetails{}
 		}

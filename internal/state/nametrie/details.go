@@ -32,8 +32,8 @@ func (d *EndpointDetails) SplitChunks() (addresses []string) {
 	return addresses
 }
 
-// MakeUnavailabilityLeaf returns the leaf that a service or alias has, from state version 5 on, while it has endpoints and
-// none of them is both healthy and on a live host. Any members are then on hosts that are down.
+// MakeUnavailabilityLeaf returns the leaf that an alias has, from state version 5 on, while it has endpoints and
+// none of them is both healthy and on a live host. Name has schema.AliasPrefix.
 func MakeUnavailabilityLeaf(name string) Leaf {
 	endpoint := schema.Endpoint{InstanceName: schema.InstanceName{Service: name}, Address: emptyDetailsChunk}
 	return Leaf{Endpoint: endpoint, Section: Section{Kind: Details}}
@@ -41,12 +41,25 @@ func MakeUnavailabilityLeaf(name string) Leaf {
 
 var emptyDetailsChunk = new(EndpointDetails).SplitChunks()[0]
 
-// IsUnavailable reports whether details, which JoinDetails has returned, include the leaf of MakeUnavailabilityLeaf.
-func IsUnavailable(details map[string]*EndpointDetails) bool { return details[""] != nil }
+// DownFlag is the address of the leaf in Details that a member has, from state version 5 on, while its host is down.
+// No chunk has that position.
+const DownFlag = "\xff"
+
+// ListDownMembers returns the instances with a DownFlag, from all the verified leaves of one section Details.
+func ListDownMembers(leaves []schema.Endpoint) map[string]bool {
+	isDown := map[string]bool{}
+	for _, leaf := range leaves {
+		if leaf.Address == DownFlag {
+			isDown[leaf.Instance] = true
+		}
+	}
+	return isDown
+}
 
 // JoinDetails returns the details by instance, from all the verified leaves of one section Details.
 func JoinDetails(leaves []schema.Endpoint) (map[string]*EndpointDetails, error) {
-	leaves = slices.SortedFunc(slices.Values(leaves), func(a, b schema.Endpoint) int {
+	leaves = slices.DeleteFunc(slices.Clone(leaves), func(leaf schema.Endpoint) bool { return leaf.Address == DownFlag })
+	slices.SortFunc(leaves, func(a, b schema.Endpoint) int {
 		return cmp.Or(cmp.Compare(a.Instance, b.Instance), cmp.Compare(a.Address, b.Address))
 	})
 	joined := map[string]*EndpointDetails{}

@@ -31,7 +31,7 @@ const (
 	// Tag holds the members that have the tag Label, and LocalTag is to it what LocalPort is to Port.
 	LocalTag
 	Tag
-	// Details holds the EndpointDetails of the members and the withdrawn endpoints that have labels, and the leaf of MakeUnavailabilityLeaf.
+	// Details holds the EndpointDetails of the members and the withdrawn endpoints that have labels, each DownFlag, and the leaf of MakeUnavailabilityLeaf.
 	Details
 )
 

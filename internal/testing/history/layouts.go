@@ -77,7 +77,7 @@ func (t layout) isMember(l *lease) bool {
 	return !l.isUnhealthy && (!l.isDown() || l.keyOrder < t.keptEnd)
 }
 
-func (t layout) countLeaves(l *lease, name string) int {
+func (m *nameModel) countLeaves(t layout, l *lease, name string) int {
 	isAlias, copyCount := strings.HasPrefix(name, "@"), 1
 	if t.isLarge {
 		copyCount = 2
@@ -89,9 +89,12 @@ func (t layout) countLeaves(l *lease, name string) int {
 		return 1 + len(l.listDetailChunks())
 	case isAlias:
 		return copyCount
-	default:
-		return copyCount*(1+len(l.ports)+len(l.tags)) + len(l.listDetailChunks())
 	}
+	count := copyCount*(1+len(l.ports)+len(l.tags)) + len(l.listDetailChunks())
+	if m.hasDownFlag(l) {
+		count++
+	}
+	return count
 }
 
 // countStatuses returns the counts of name with the given keptEnd.
@@ -148,7 +151,7 @@ func (m *nameModel) countRewrittenLeaves(name string, skipped *lease, before, af
 	for _, other := range m.listLeasesUnder(name) {
 		isChanged := before.isMember(other) != after.isMember(other) || after.isMember(other) && before.isLarge != after.isLarge
 		if other != skipped && (isChanged || m.slotStateVersion < 5) {
-			leafCount += max(before.countLeaves(other, name), after.countLeaves(other, name))
+			leafCount += max(m.countLeaves(before, other, name), m.countLeaves(after, other, name))
 		}
 	}
 	return leafCount
@@ -191,7 +194,7 @@ func (m *nameModel) changeLease(l *lease, isBudgeted bool, change func()) (cost 
 		counts.addLease(l, name, 1)
 		m.settleCounts(name, counts)
 		cost += m.countRewrittenLeaves(name, l, before, counts.getLayout())
-		ownLeafCount += max(before.countLeaves(&previous, name), counts.getLayout().countLeaves(l, name))
+		ownLeafCount += max(m.countLeaves(before, &previous, name), m.countLeaves(counts.getLayout(), l, name))
 	}
 	if m.slotStateVersion >= 5 {
 		cost += max(ownLeafCount-freeLeafCount, 0)

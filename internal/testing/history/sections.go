@@ -122,7 +122,7 @@ func (m *nameModel) listAliasLeaves() (leaves []trieLeaf) {
 	}
 	for alias, leases := range leasesByAlias {
 		members := selectMembers(leases, m.gradualNames["@"+alias])
-		leaves = append(leaves, listUnavailabilityLeaves(m.stateVersion, "@"+alias, leases, members)...)
+		leaves = append(leaves, listUnavailabilityLeaves(m.stateVersion, alias, leases)...)
 		for name, l := range members {
 			leaves = append(leaves, newSectionLeaf(sectionAlias, alias, name, l.address, l.holder.datacenter))
 			if m.stateVersion > 3 && len(members) > sampleSize {
@@ -133,14 +133,18 @@ func (m *nameModel) listAliasLeaves() (leaves []trieLeaf) {
 	return leaves
 }
 
-// listUnavailabilityLeaves returns one leaf if the leases of the service or alias name have endpoints and no members, or a marked member.
-func listUnavailabilityLeaves[Instance comparable](stateVersion uint64, name string, leases, members map[Instance]*lease) []trieLeaf {
-	for instance, l := range leases {
-		if stateVersion >= 5 && l.address != "" && l.holder != nil && (len(members) == 0 || members[instance] != nil && l.isDown()) {
-			return []trieLeaf{newSectionLeaf(sectionDetails, "", instanceName{name, ""}, "\x00\x00\x00\x00", "")}
+// listUnavailabilityLeaves returns one leaf if the leases of alias have endpoints, and no live one.
+func listUnavailabilityLeaves(stateVersion uint64, alias string, leases map[instanceName]*lease) (leaves []trieLeaf) {
+	for _, l := range leases {
+		switch {
+		case stateVersion < 5 || l.address == "" || l.holder == nil:
+		case !l.isUnhealthy && !l.isDown():
+			return nil
+		case leaves == nil:
+			leaves = []trieLeaf{newSectionLeaf(sectionDetails, "", instanceName{"@" + alias, ""}, "\x00\x00\x00\x00", "")}
 		}
 	}
-	return nil
+	return leaves
 }
 
 // selectMembers returns the members among the leases of one service or alias. Gradual is its element of gradualNames, or nil.
@@ -161,10 +165,12 @@ func selectMembers[Instance comparable](leases map[Instance]*lease, gradual *sta
 	return up
 }
 
+// hasDownFlag takes a member of a service.
+func (m *nameModel) hasDownFlag(l *lease) bool { return m.stateVersion >= 5 && l.isDown() }
+
 func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 	members, ipv6Count := m.listMembers(service), 0
 	isLarge := m.stateVersion > 1 && len(members) > sampleSize
-	leaves = listUnavailabilityLeaves(m.stateVersion, service, m.leases[service], members)
 	for instance, l := range m.leases[service] {
 		name := instanceName{service, instance}
 		for _, chunk := range l.listDetailChunks() {
@@ -177,6 +183,9 @@ func (m *nameModel) listServiceLeaves(service string) (leaves []trieLeaf) {
 			continue
 		}
 		leaves = append(leaves, newTrieLeaf(name, l.address, l.holder.datacenter))
+		if m.hasDownFlag(l) {
+			leaves = append(leaves, newSectionLeaf(sectionDetails, "", name, "\xff", l.holder.datacenter))
+		}
 		if isLarge {
 			leaves = append(leaves, newSectionLeaf(sectionLocal, l.holder.datacenter, name, l.address, l.holder.datacenter))
 		}

@@ -6,8 +6,8 @@
 
 **Cause.** Such endpoints stay members for DNS, and the name trie did not say that they were down.
 
-**Fix.** From state version 5, a service or alias that has endpoints and no live one has [one further leaf](../../name-sections.md#names-without-a-live-endpoint). The members of such a service are `critical`. The checker again accepts only live endpoints as passing. Version 4 cannot be protected: `_down` omits a dead process on a live host.
+**Fix.** From state version 5, each member that is down has [one further leaf](../../name-sections.md#names-without-a-live-endpoint). Such a member is `critical`. The checker again accepts only live endpoints as passing. Version 4 cannot be protected: `_down` omits a dead process on a live host.
 
-**Cost.** One leaf for each such name. Traefik drops the backends of a service whose hosts are all cut off from the cluster, as it does with Consul.
+**Cost.** One leaf for each such member. Traefik drops the backends of a service whose hosts are all cut off from the cluster, as it does with Consul.
 
 **Test.** `TestNameWithoutALiveEndpointIsFlaggedFromVersion5` in `internal/state`, and `TestListFollowsNamesAndStatuses` in `internal/agent/consul`.
