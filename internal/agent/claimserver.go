@@ -40,12 +40,15 @@ type claimServer struct {
 	*agent
 	lifetime  context.Context
 	allowance allowanceCache
+	// trustStreams maps a trustStreamKey to its latest *trustStream.
+	trustStreams sync.Map
 }
 
 // serveClaims is the component that gives instances to the processes that the [[claim]] rules allow.
 func (a *agent) serveClaims(ctx context.Context) error {
 	s, routes := &claimServer{agent: a, lifetime: ctx}, http.NewServeMux()
 	routes.HandleFunc("POST "+claimapi.ClaimsPath, s.handleClaim)
+	routes.HandleFunc("POST "+claimapi.TrustPath, s.handleTrust)
 	routes.HandleFunc("POST "+claimapi.WorkloadAPIPath, s.handleWorkloadAPI)
 	server := &http.Server{
 		Handler: routes, ReadTimeout: claimRequestTimeout, MaxHeaderBytes: maxClaimRequestSize, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
@@ -105,8 +108,9 @@ func (w *updateWriter) sendError(err error) {
 	_ = w.sendUpdate(status, claimapi.Update{Error: err.Error()}) // It fails only if the caller has disconnected.
 }
 
-// sendFiles sends those that differ from the last call's, and reports whether there were any.
-func (w *updateWriter) sendFiles(files map[string][]byte) (isChanged bool, err error) {
+// sendFilesAndWait sends those that differ from the last call's. If there are any, it then waits for minWriteInterval, so
+// that a series of revocations costs each response one CRL a second.
+func (w *updateWriter) sendFilesAndWait(ctx context.Context, files map[string][]byte) (err error) {
 	update := claimapi.Update{Files: map[string]string{}}
 	for name, content := range files {
 		if string(content) != string(w.sentFiles[name]) {
@@ -117,7 +121,13 @@ func (w *updateWriter) sendFiles(files map[string][]byte) (isChanged bool, err e
 		err = w.sendUpdate(http.StatusOK, update)
 	}
 	w.sentFiles = files
-	return len(update.Files) > 0, err
+	if len(update.Files) > 0 && err == nil {
+		select {
+		case <-time.After(minWriteInterval):
+		case <-ctx.Done():
+		}
+	}
+	return err
 }
 
 func (s *claimServer) handleClaim(response http.ResponseWriter, request *http.Request) {
@@ -266,7 +276,6 @@ func (s *claimServer) checkForeignEndpoint(ctx context.Context, name schema.Inst
 	return err
 }
 
-// sendState then waits for minWriteInterval, so that a series of revocations costs each claim one CRL a second.
 func (s *claimServer) sendState(held *claim, state workloadapi.State, output *updateWriter) error {
 	credential := *state.Credential
 	credential.Bundle = state.Bundle
@@ -275,23 +284,22 @@ func (s *claimServer) sendState(held *claim, state workloadapi.State, output *up
 		return err
 	}
 	files[credentials.RevocationListFile] = s.revocationFiles.encodeList(state.RevocationList)
-	isChanged, err := output.sendFiles(files)
-	if isChanged && err == nil {
-		select {
-		case <-time.After(minWriteInterval):
-		case <-held.ctx.Done():
-		}
-	}
-	return err
+	return output.sendFilesAndWait(held.ctx, files)
 }
 
 func (s *claimServer) handleWorkloadAPI(response http.ResponseWriter, request *http.Request) {
 	caller, name := getCaller(request), schema.InstanceName{Service: request.PathValue("service"), Instance: request.PathValue("instance")}
-	held := s.claims.find(name)
-	if held == nil || held.caller != caller {
+	if held := s.claims.find(name); held != nil && held.caller == caller {
+		s.serveWorkloads(held.ctx, response, &held.workloads)
+	} else if stream := s.findTrustStream(caller, name); stream != nil {
+		s.serveWorkloads(stream.ctx, response, &stream.workloads)
+	} else {
 		(&updateWriter{response: response}).sendError(refuseClaim(http.StatusForbidden, "%s holds no instance %q", caller, name))
-		return
 	}
+}
+
+// serveWorkloads serves the Workload API on the connection of response, until that is closed or ctx is done.
+func (s *claimServer) serveWorkloads(ctx context.Context, response http.ResponseWriter, workloads *workloadapi.Index) {
 	connection, _, err := http.NewResponseController(response).Hijack()
 	if err != nil {
 		return
@@ -299,10 +307,10 @@ func (s *claimServer) handleWorkloadAPI(response http.ResponseWriter, request *h
 	// A failure of either call ends the server's handshake.
 	_ = connection.SetDeadline(time.Time{})
 	_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", claimapi.WorkloadAPIProtocol)
-	server, listener := workloadapi.NewServer(&held.workloads, s.jwts), newConnectionListener(connection)
+	server, listener := workloadapi.NewServer(workloads, s.jwts), newConnectionListener(connection)
 	defer server.Stop()
 	defer listener.Close()
-	defer context.AfterFunc(held.ctx, server.Stop)()
+	defer context.AfterFunc(ctx, server.Stop)()
 	_ = server.Serve(listener) // It returns when the connection is closed.
 }
 

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spiffe/go-spiffe/v2/svid/jwtsvid"
 	"github.com/spiffe/go-spiffe/v2/workloadapi"
 
 	"github.com/lomafreight/septet/internal/agent/claimapi"
@@ -150,6 +151,33 @@ func testRunSurvivesARestartOfTheAgent(t *testing.T, cluster *harness.Cluster) {
 	harness.Check(t, syscall.Kill(h.agent.PID(), syscall.SIGHUP))
 	waitForAddresses(t, "report-kept.svc")
 	h.waitForScript("grep -q 'allows service report-kept' kept.log", 0)
+}
+
+func TestRunWithARefusedClaimFollowsTheCRLAfterARestart(t *testing.T) {
+	cluster, _ := startCluster(t, time.Hour)
+	h := startClaimHost(t, cluster, "run-refused", "")
+	refused, peer := h.startJob("refused", "report-refused --instance r"), h.startJob("peer", "report-peer --instance p")
+	h.runScript("cp -L " + peer.credentials + "/cert.pem peer.pem").Expect(0)
+	harness.Check(t, h.agent.Stop())
+	cluster.RunSeptet("instance", "revoke", "report-refused", "--instance", "r", "--timeout", harness.Timeout.String()).Expect(0)
+	h.startReadyAgent()
+	h.waitForScript("grep -q revoked refused.log", 0)
+	verifyPeer := fmt.Sprintf("openssl verify -crl_check -CAfile %[1]s/bundle.pem -CRLfile %[1]s/crl.pem peer.pem", refused.credentials)
+	h.runScript(verifyPeer).Expect(0)
+	cluster.RunSeptet("instance", "revoke", "report-peer", "--instance", "p", "--timeout", harness.Timeout.String()).Expect(0)
+	h.waitForScript("{ "+verifyPeer+" 2>&1 || true; } | grep 'certificate revoked'", 0)
+
+	address := workloadapi.WithAddr(refused.socketURL)
+	harness.WaitUntil(t, "the Workload API serves bundles", func() error {
+		_, err := workloadapi.FetchX509Bundles(harness.NewContext(t), address)
+		return err
+	})
+	harness.WaitUntil(t, "the Workload API refuses a JWT without asking the cluster", func() error {
+		if _, err := workloadapi.FetchJWTSVID(harness.NewContext(t), jwtsvid.Params{Audience: "test"}, address); !strings.Contains(fmt.Sprint(err), "its claim is not held") {
+			return fmt.Errorf("the error is %w", err)
+		}
+		return nil
+	})
 }
 
 func TestStoppedRunKeepsItsInstanceThroughARestart(t *testing.T) {

@@ -19,6 +19,8 @@ import (
 const (
 	// ClaimsPath takes a Request, and answers with one Update per line.
 	ClaimsPath = "/v1/claims"
+	// TrustPath is like ClaimsPath, but claims nothing, and its updates have only the roots and the CRL.
+	TrustPath = "/v1/trust"
 	// WorkloadAPIPath upgrades a connection to WorkloadAPIProtocol, for one instance that the caller's user has claimed.
 	WorkloadAPIPath = ClaimsPath + "/{service}/{instance}/workload-api"
 	// WorkloadAPIProtocol is the value of the header Upgrade.

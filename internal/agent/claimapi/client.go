@@ -39,6 +39,26 @@ func (c *Client) Claim(ctx context.Context, request *Request, onFiles func(map[s
 		_ = connection.CloseWrite()
 		_ = connection.SetDeadline(time.Now().Add(ReleaseTimeout))
 	})()
+	return readUpdates(body, onFiles)
+}
+
+// FollowTrust calls onFiles with each change of the roots and the CRL for request, until ctx is done or an error occurs.
+func (c *Client) FollowTrust(ctx context.Context, request *Request, onFiles func(map[string]string)) error {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	connection, body, err := c.post(ctx, TrustPath, encoded, http.Header{"Content-Type": {"application/json"}, "Connection": {"close"}}, http.StatusOK)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	return readUpdates(body, onFiles)
+}
+
+// readUpdates returns why the response with body has ended.
+func readUpdates(body io.Reader, onFiles func(map[string]string)) error {
 	for decoder := json.NewDecoder(body); ; {
 		var update Update
 		if err := decoder.Decode(&update); err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lomafreight/septet/internal/agent/claimapi"
+	"github.com/lomafreight/septet/internal/agent/credentials"
 	"github.com/lomafreight/septet/internal/base/backoff"
 )
 
@@ -59,11 +60,17 @@ func (h *holder) holdClaim(ctx context.Context) {
 	var warning string
 	var refusalCount int
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	// stopFollowingTrust is nil before the first files, and while a claim delivers them.
+	var stopFollowingTrust func()
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		request := h.Request
 		request.LastsUntilExit = true
 		request.IsRepeated = hasFiles && refusalCount == 0
 		err := h.client.Claim(ctx, &request, func(changed map[string]string) {
+			if stopFollowingTrust != nil {
+				stopFollowingTrust()
+				stopFollowingTrust = nil
+			}
 			h.storeFiles(changed)
 			if warning != "" {
 				fmt.Fprintln(h.Warnings, "septet: the agent renews the certificate again")
@@ -78,6 +85,9 @@ func (h *holder) holdClaim(ctx context.Context) {
 		if !hasFiles && (isRefusal || isFirstAttempt && isDialError(err)) {
 			h.firstResult <- err
 			return
+		}
+		if hasFiles && stopFollowingTrust == nil {
+			stopFollowingTrust = h.startFollowingTrust(ctx)
 		}
 		h.mutex.Lock()
 		h.claimErr = err
@@ -107,9 +117,11 @@ func isDialError(err error) bool {
 func (h *holder) storeFiles(changed map[string]string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	previousLists := h.files[credentials.RevocationListFile]
 	for name, content := range changed {
 		h.files[name] = []byte(content)
 	}
+	h.files[credentials.RevocationListFile] = keepMissingLists(previousLists, h.files[credentials.RevocationListFile], h.files[credentials.BundleFile])
 	select {
 	case h.filesChanged <- struct{}{}:
 	default:

@@ -29,7 +29,9 @@ func startMockAgent(t *testing.T, handleClaim func(number int64, response http.R
 	var claimCount atomic.Int64
 	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
-		handleClaim(claimCount.Add(1), response, request)
+		if request.URL.Path == claimapi.ClaimsPath {
+			handleClaim(claimCount.Add(1), response, request)
+		}
 	})}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
