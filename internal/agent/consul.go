@@ -11,11 +11,14 @@ import (
 	"strings"
 
 	"github.com/lomafreight/septet/internal/agent/consul"
+	"github.com/lomafreight/septet/internal/agent/grant"
 	"github.com/lomafreight/septet/internal/base/httpserver"
+	"github.com/lomafreight/septet/internal/base/sched"
 	"github.com/lomafreight/septet/internal/config"
 	"github.com/lomafreight/septet/internal/host/blocking"
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/net/transport"
+	"github.com/lomafreight/septet/schema"
 )
 
 // minConsulTokenLength admits a UUID, which is the form of Consul's own.
@@ -45,8 +48,13 @@ func (a *agent) openConsulRegistry(ctx context.Context) (err error) {
 	a.consulRegistry, err = consul.OpenRegistry(ctx, consul.RegistryConfig{
 		Cluster: a.client, Directory: filepath.Join(a.host.StateDirectory, "consul"), Datacenter: a.host.Datacenter,
 		NodeName: cmp.Or(nodeName, "localhost"), FindAddress: a.findOwnAddress, Logger: a.logger,
+		HostKey: schema.PublicKeyOf(a.hostKey).String(), ReadHostName: a.readHostName,
 	})
 	return err
+}
+
+func (a *agent) readHostName(ctx context.Context) (string, error) {
+	return blocking.Await(ctx, a.client, func(scope *sched.Scope, done func(string, error)) { grant.ReadHostName(a.client.Core(), scope, done) })
 }
 
 // findOwnAddress returns the source address of the route to a replica.

@@ -76,3 +76,13 @@ func CheckGrant(seal *schema.Seal, hostKey schema.PublicKey, encoded []byte) (*s
 	}
 	return &granted.Grant, nil
 }
+
+// CheckHostName is like CheckGrant, and returns the name of the host.
+func CheckHostName(seal *schema.Seal, hostKey schema.PublicKey, encoded []byte) (string, error) {
+	if _, err := CheckGrant(seal, hostKey, encoded); err != nil {
+		return "", err
+	}
+	var proof grantProof
+	err := wire.Unmarshal(encoded, &proof)
+	return proof.hostName, err
+}

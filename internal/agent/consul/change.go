@@ -49,6 +49,11 @@ func (r *Registry) changeService(ctx context.Context, id string, edit *change) (
 		return err
 	}
 	defer s.changeLock.unlock()
+	if edit.definition != nil {
+		if err := r.resolveOwner(ctx, s); err != nil {
+			return fmt.Errorf("the registration is not committed: %w", err)
+		}
+	}
 	if err := r.beginChange(s, edit); err != nil {
 		return err
 	}
@@ -92,6 +97,9 @@ func (r *Registry) beginChange(s *serviceState, edit *change) error {
 	if s.current == nil && len(r.services) > maxServices || len(next.Checks) > maxChecksPerService {
 		return newStatusError(http.StatusBadRequest, "a host has at most %d services, and a service at most %d checks", maxServices, maxChecksPerService)
 	}
+	if s.current == nil {
+		next.Host = hostIdentity{r.HostKey, r.hostName}
+	}
 	s.next = next
 	for _, c := range next.Checks {
 		r.checkOwners[c.Definition.ID] = s
@@ -109,7 +117,7 @@ func (r *Registry) beginChange(s *serviceState, edit *change) error {
 func (edit *change) buildRegistration(previous *registration) *registration {
 	next := new(registration)
 	if previous != nil {
-		next.Definition, next.Name, next.Address = previous.Definition, previous.Name, previous.Address
+		next.Definition, next.Name, next.Address, next.Host = previous.Definition, previous.Name, previous.Address, previous.Host
 		next.Checks = slices.DeleteFunc(slices.Clone(previous.Checks), func(c *check) bool {
 			isAdded := slices.ContainsFunc(edit.addedChecks, func(d *checkDefinition) bool { return d.ID == c.Definition.ID })
 			return isAdded || edit.replacesChecks || c.Definition.ID == edit.removedCheckID
@@ -208,7 +216,11 @@ func (r *Registry) completeAddress(ctx context.Context, definition *serviceDefin
 			return "", fmt.Errorf("the service has no Address, and the host's is not known: %w", err)
 		}
 	}
-	address := netip.AddrPortFrom(ip.Unmap(), uint16(definition.Port)).String()
+	return formatAddress(ip, definition)
+}
+
+func formatAddress(ip netip.Addr, definition *serviceDefinition) (address string, err error) {
+	address = netip.AddrPortFrom(ip.Unmap(), uint16(definition.Port)).String()
 	if _, err = schema.ParseServiceAddress(address); err == nil && ip.IsUnspecified() {
 		err = fmt.Errorf("field Address is %s, expected one that others can reach", ip)
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,30 @@ type fakeCluster struct {
 	isDown, isRefusing bool
 	isHeld             map[schema.InstanceName]bool
 	desired, committed map[schema.InstanceName]*reconcile.Endpoint
+	// isForeign has the instances of other hosts.
+	isForeign map[schema.InstanceName]bool
+	// inherited has the instances that the host has had at the agent's start.
+	inherited map[schema.InstanceName]*reconcile.Endpoint
+}
+
+func (c *fakeCluster) waitForQuorum(ctx context.Context) error {
+	for {
+		var isDown bool
+		if c.update(func() { isDown = c.isDown }); !isDown {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New("no quorum")
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+func (c *fakeCluster) CheckInherited(ctx context.Context, name schema.InstanceName) (isInherited bool, err error) {
+	err = c.waitForQuorum(ctx)
+	c.update(func() { isInherited = c.inherited[name] != nil })
+	return isInherited, err
 }
 
 // update runs modify with the mutex, and then commits the desired endpoints if it can.
@@ -56,19 +81,19 @@ func (c *fakeCluster) ChangeInstance(ctx context.Context, operation schema.Opera
 			c.desired[register.Name] = &reconcile.Endpoint{Address: register.Address, Options: *register.Options}
 		}
 	})
-	for isDown {
-		select {
-		case <-ctx.Done():
-			return nil, errors.New("no quorum")
-		case <-time.After(100 * time.Millisecond):
-			c.update(func() { isDown = c.isDown })
-		}
+	if isDown {
+		err = c.waitForQuorum(ctx)
 	}
 	return new(schema.Receipt), err
 }
 
 func (c *fakeCluster) HoldInstance(name schema.InstanceName, _ reconcile.Owner) {
-	c.update(func() { c.isHeld[name] = true })
+	c.update(func() {
+		if c.isForeign[name] {
+			c.t.Errorf("the agent holds the instance %s of another host", name)
+		}
+		c.isHeld[name] = true
+	})
 }
 
 func (c *fakeCluster) SetEndpoint(name schema.InstanceName, endpoint *reconcile.Endpoint) {
@@ -113,10 +138,15 @@ type fixture struct {
 	registry     *Registry
 	handler      http.Handler
 	stopAgent    func()
+	// host takes effect at the next start. The mutex of cluster guards hostAddress.
+	host        hostIdentity
+	hostAddress netip.Addr
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, cluster: &fakeCluster{t: t, desired: map[schema.InstanceName]*reconcile.Endpoint{}}, directory: filepath.Join(t.TempDir(), "consul")}
+	f.host, f.hostAddress = hostIdentity{"key", "original"}, netip.MustParseAddr("10.0.1.0")
+	f.cluster.isForeign = map[schema.InstanceName]bool{}
 	testutil.RequireNoError(t, os.Mkdir(f.directory, 0o700))
 	f.startAgent()
 	return f
@@ -135,8 +165,16 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 func (f *fixture) startAgent() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	c := f.cluster
-	c.update(func() { c.isHeld = map[schema.InstanceName]bool{} })
-	f.registry = testutil.Must(OpenRegistry(ctx, RegistryConfig{Cluster: c, Directory: f.directory, Logger: slog.New(slog.DiscardHandler)}))
+	c.update(func() { c.isHeld, c.inherited = map[schema.InstanceName]bool{}, maps.Clone(c.desired) })
+	hostName := f.host.Name
+	f.registry = testutil.Must(OpenRegistry(ctx, RegistryConfig{
+		Cluster: c, Directory: f.directory, Logger: slog.New(slog.DiscardHandler), HostKey: f.host.Key,
+		ReadHostName: func(ctx context.Context) (string, error) { return hostName, c.waitForQuorum(ctx) },
+		FindAddress: func(context.Context) (address netip.Addr, _ error) {
+			c.update(func() { address = f.hostAddress })
+			return address, nil
+		},
+	}))
 	c.update(func() {
 		maps.DeleteFunc(c.desired, func(name schema.InstanceName, _ *reconcile.Endpoint) bool { return !c.isHeld[name] })
 	})

@@ -6,10 +6,16 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lomafreight/septet/internal/host/reconcile"
+	"github.com/lomafreight/septet/internal/testing/testutil"
 )
 
 // Calls, restarts and the ends of pauses are at multiples of one second, and deadlines fall between those. So the
@@ -25,7 +31,9 @@ type modelCheck struct {
 }
 
 type modelService struct {
+	// address is empty for the host's.
 	name, address string
+	port          int
 	checks        map[string]modelCheck
 }
 
@@ -93,7 +101,8 @@ func (s modelService) addCheck(id string, status checkStatus) {
 func (m *model) registerService(id, checkID, checkBody string, status checkStatus) {
 	name, port, replacesChecks := []string{"web", "web", "db"}[m.random.IntN(3)], 80+m.random.IntN(2), m.random.IntN(2) == 0
 	path := fmt.Sprint("service/register?replace-existing-checks=", replacesChecks)
-	body := fmt.Sprintf(`{"ID": %q, "Name": %q, "Address": "10.0.0.1", "Port": %d, "Check": %s}`, id, name, port, checkBody)
+	address := []string{"10.0.0.1", ""}[m.random.IntN(2)]
+	body := fmt.Sprintf(`{"ID": %q, "Name": %q, "Address": %q, "Port": %d, "Check": %s}`, id, name, address, port, checkBody)
 	if m.cluster.isDown {
 		m.registerDuringOutage(id, path, body)
 		return
@@ -106,7 +115,7 @@ func (m *model) registerService(id, checkID, checkBody string, status checkStatu
 	if !m.requireChange(refusal, path, body) {
 		return
 	}
-	service := modelService{name, fmt.Sprint("10.0.0.1:", port), map[string]modelCheck{}}
+	service := modelService{name, address, port, map[string]modelCheck{}}
 	maps.Copy(service.checks, m.services[id].checks)
 	service.addCheck(checkID, status)
 	maps.DeleteFunc(service.checks, func(other string, _ modelCheck) bool { return replacesChecks && other != checkID })
@@ -159,12 +168,69 @@ func (m *model) restart() {
 	}
 }
 
+func (m *model) changeAddress() {
+	m.cluster.update(func() { m.hostAddress = m.hostAddress.Next() })
+	if m.random.IntN(2) == 0 {
+		m.restart()
+	} else {
+		m.advanceTime(int(addressInterval/time.Second) + 1)
+	}
+}
+
+func (m *model) deleteFiles() {
+	m.setDiskBroken(false)
+	testutil.RequireNoError(m.t, os.RemoveAll(m.directory))
+	testutil.RequireNoError(m.t, os.Mkdir(m.directory, 0o700))
+	m.advanceTime(2)
+}
+
+// The variants of changeIdentity.
+const (
+	upgradeFiles = iota
+	rejoinHost
+	cloneHost
+)
+
+// changeIdentity restarts the agent on files that lack its key.
+func (m *model) changeIdentity(variant int) {
+	m.setDiskBroken(false)
+	m.setClusterDown(false)
+	m.advanceTime(int(ownerRetryDelay/time.Second) + 1)
+	m.stopAgent()
+	c := m.cluster
+	previous := maps.Clone(c.desired)
+	switch variant {
+	case upgradeFiles: // Earlier programs have stored no host.
+		for _, entry := range testutil.Must(os.ReadDir(m.directory)) {
+			path := filepath.Join(m.directory, entry.Name())
+			content := regexp.MustCompile(`,"Host":\{.*?\}`).ReplaceAll(testutil.Must(os.ReadFile(path)), nil)
+			testutil.RequireNoError(m.t, os.WriteFile(path, content, 0o600))
+		}
+	case rejoinHost:
+		m.host.Key += "+"
+		clear(c.desired)
+	case cloneHost:
+		m.host = hostIdentity{m.host.Key + "+", m.host.Name + "+"}
+		for name := range previous {
+			c.isForeign[name] = true
+		}
+		clear(c.desired)
+		clear(m.stored)
+	}
+	m.restart()
+	synctest.Wait()
+	if variant == upgradeFiles && !maps.EqualFunc(previous, c.desired, func(_, _ *reconcile.Endpoint) bool { return true }) {
+		m.t.Errorf("the upgrade has changed the instances from %v to %v", previous, c.desired)
+	}
+	m.advanceTime(1)
+}
+
 func (m *model) runStep() {
 	id, status := fmt.Sprint("s", m.random.IntN(3)), statusOrder[m.random.IntN(5)%len(statusOrder)]
 	checkID := fmt.Sprint(id, "-", m.random.IntN(2))
 	checkBody := fmt.Sprintf(`{"ID": %q, "ServiceID": %q, "Status": %q, "TTL": "%v", "DeregisterCriticalServiceAfter": "%v"}`, checkID, id, status, modelTTL, modelDeregistrationAge)
 	service, exists := m.services[id]
-	switch choice := m.random.IntN(24); {
+	switch choice := m.random.IntN(29); {
 	case choice < 5:
 		m.registerService(id, checkID, checkBody, status)
 	case choice < 11:
@@ -188,6 +254,12 @@ func (m *model) runStep() {
 		m.advanceTime(1)
 	case choice < 21:
 		m.restart()
+	case choice < 22:
+		m.changeAddress()
+	case choice < 23:
+		m.deleteFiles()
+	case choice < 26:
+		m.changeIdentity(choice - 23)
 	default:
 		m.advanceTime(m.random.IntN(40))
 	}
@@ -202,7 +274,7 @@ func (m *model) listEndpoints() (endpoints []string) {
 		for _, c := range service.checks {
 			worstIndex = max(worstIndex, slices.Index(statusOrder, c.status))
 		}
-		endpoints = append(endpoints, formatEndpoint(id, service.name, service.address, statusOrder[worstIndex]))
+		endpoints = append(endpoints, formatEndpoint(id, service.name, fmt.Sprint(cmp.Or(service.address, m.hostAddress.String()), ":", service.port), statusOrder[worstIndex]))
 	}
 	slices.Sort(endpoints)
 	return endpoints

@@ -1,6 +1,7 @@
 package consul
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -32,8 +33,9 @@ func generateInstanceID() string { return "c-" + strings.ToLower(rand.Text()[:16
 // IsInstanceID reports whether id has the form that registrations get.
 func IsInstanceID(id string) bool { return instanceIDPattern.MatchString(id) }
 
-// A Cluster is the agent's client. No method but ChangeInstance blocks.
+// A Cluster is the agent's client. No method but ChangeInstance and CheckInherited blocks.
 type Cluster interface {
+	CheckInherited(context.Context, schema.InstanceName) (bool, error)
 	ChangeInstance(context.Context, schema.Operation) (*schema.Receipt, error)
 	HoldInstance(schema.InstanceName, reconcile.Owner)
 	SetEndpoint(schema.InstanceName, *reconcile.Endpoint)
@@ -49,7 +51,10 @@ type RegistryConfig struct {
 	Datacenter, NodeName string
 	// FindAddress returns the host's IP address, for a service that names none.
 	FindAddress func(context.Context) (netip.Addr, error)
-	Logger      *slog.Logger
+	// HostKey is the host's public key. ReadHostName asks the cluster under which name that is enrolled.
+	HostKey      string
+	ReadHostName func(context.Context) (string, error)
+	Logger       *slog.Logger
 }
 
 // A Registry holds the services that callers have registered on this host, and runs their checks.
@@ -61,6 +66,8 @@ type Registry struct {
 	mutex sync.Mutex
 	// services is by ID. CheckOwners is by the ID of a check, and also covers those of a change that is running.
 	services, checkOwners map[string]*serviceState
+	// hostName is empty until it is known.
+	hostName string
 }
 
 // A serviceState exists while its ID is registered, is used by a call, or has an outdated file.
@@ -110,6 +117,8 @@ type registration struct {
 	Name    schema.InstanceName
 	Address string
 	Checks  []*check
+	// Host has stored the registration. Unless its Key is the Registry's, the cluster is not told of Name, which may be another host's.
+	Host hostIdentity
 
 	err atomic.Pointer[error]
 }
@@ -161,6 +170,9 @@ func OpenRegistry(ctx context.Context, config RegistryConfig) (*Registry, error)
 		for _, c := range loaded.Checks {
 			s.isUnsaved = c.restoreResult() || s.isUnsaved
 		}
+		if r.isOwn(loaded) {
+			r.hostName = cmp.Or(r.hostName, loaded.Host.Name)
+		}
 		r.installRegistration(s, loaded)
 	}
 	return r, nil
@@ -205,7 +217,7 @@ func (r *Registry) installRegistration(s *serviceState, kept *registration) {
 				c.stop()
 			}
 		}
-		if kept == nil || kept.Name != replaced.Name {
+		if (kept == nil || kept.Name != replaced.Name) && r.isOwn(replaced) {
 			r.Cluster.RemoveInstance(replaced.Name)
 		}
 	}
@@ -219,9 +231,16 @@ func (r *Registry) installRegistration(s *serviceState, kept *registration) {
 			r.startCheck(s, c)
 		}
 	}
-	kept.err.Store(nil) // HoldInstance forgets the last error too.
-	r.Cluster.HoldInstance(kept.Name, kept)
-	r.declareEndpoint(kept)
+	r.holdInstance(kept)
+}
+
+// holdInstance is called with the mutex.
+func (r *Registry) holdInstance(s *registration) {
+	if r.isOwn(s) {
+		s.err.Store(nil) // HoldInstance forgets the last error too.
+		r.Cluster.HoldInstance(s.Name, s)
+		r.declareEndpoint(s)
+	}
 }
 
 func (r *Registry) startCheck(s *serviceState, c *check) {
@@ -270,6 +289,9 @@ func (r *Registry) publishResults(s *serviceState) {
 
 // declareEndpoint leaves a healthy endpoint as it was before the agent's start until each probe has confirmed that. The caller holds the mutex.
 func (r *Registry) declareEndpoint(s *registration) {
+	if !r.isOwn(s) {
+		return
+	}
 	endpoint := s.buildEndpoint()
 	if !endpoint.Options.IsUnhealthy && s.isUnconfirmed() {
 		r.Cluster.AnnounceEndpoint(s.Name, endpoint.Address, endpoint.Options)
@@ -278,22 +300,29 @@ func (r *Registry) declareEndpoint(s *registration) {
 	}
 }
 
-// Run expires TTLs, stores the results of checks and deregisters failed services, until the context of OpenRegistry is done.
+// Run expires TTLs, maintains the files, deregisters failed services and follows the host's identity and address, until the context of OpenRegistry is done.
 func (r *Registry) Run() {
 	var slowWork sync.WaitGroup
 	defer slowWork.Wait()
-	slowWork.Go(func() { r.repeatMaintenance(r.maintainFiles) })
-	r.repeatMaintenance(r.expireChecks)
+	slowWork.Go(func() { r.repeatMaintenance(maintenanceInterval, r.maintainFiles) })
+	slowWork.Go(func() { r.repeatMaintenance(fileCheckInterval, r.markMissingFiles) })
+	slowWork.Go(func() { r.repeatMaintenance(addressInterval, r.updateDefaultAddresses) })
+	slowWork.Go(func() { r.repeatMaintenance(maintenanceInterval, r.resolveOwners) })
+	r.repeatMaintenance(maintenanceInterval, r.expireChecks)
 }
 
-func (r *Registry) repeatMaintenance(maintain func()) {
-	for {
-		select {
-		case <-r.lifetime.Done():
-			return
-		case <-time.After(maintenanceInterval):
-			maintain()
-		}
+func (r *Registry) repeatMaintenance(interval time.Duration, maintain func()) {
+	for r.lifetime.Err() == nil {
+		maintain()
+		r.sleep(interval)
+	}
+}
+
+// sleep ends early with the context of OpenRegistry.
+func (r *Registry) sleep(duration time.Duration) {
+	select {
+	case <-r.lifetime.Done():
+	case <-time.After(duration):
 	}
 }
 

@@ -11,12 +11,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/schema"
 )
 
-const fileSuffix = ".json"
+const (
+	fileSuffix        = ".json"
+	fileCheckInterval = time.Second
+)
 
 func formatFileName(id string) string {
 	return fmt.Sprintf("%x%s", sha256.Sum256([]byte(id)), fileSuffix)
@@ -73,6 +77,23 @@ func (r *Registry) replaceFile(name string, content []byte) error {
 		return errors.Join(disk.RemoveIfExists(directory, name), directory.Sync())
 	default:
 		return disk.WriteFile(directory, name, content, 0o600)
+	}
+}
+
+// markMissingFiles makes maintainFiles write each registration whose file has been deleted.
+func (r *Registry) markMissingFiles() {
+	entries, err := os.ReadDir(r.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The files may still exist.
+		return
+	}
+	isPresent := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		isPresent[entry.Name()] = true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, s := range r.services {
+		s.isUnsaved = s.isUnsaved || s.current != nil && !isPresent[formatFileName(id)]
 	}
 }
 

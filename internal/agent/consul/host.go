@@ -1,0 +1,178 @@
+package consul
+
+import (
+	"context"
+	"time"
+
+	"github.com/lomafreight/septet/schema"
+)
+
+// This file keeps the registrations in step with the host: its address can change, and its files can be copied to another.
+
+const (
+	addressInterval = 5 * time.Second
+	// ownerRetryDelay follows a failed read, which dials every replica.
+	ownerRetryDelay = 10 * time.Second
+)
+
+// A hostIdentity is zero in the files of earlier programs. Name is also empty until the cluster has supplied it.
+type hostIdentity struct{ Key, Name string }
+
+func (r *Registry) isOwn(s *registration) bool { return s.Host.Key == r.HostKey }
+
+// listServiceIDs calls isSelected with the mutex.
+func (r *Registry) listServiceIDs(isSelected func(*registration) bool) (ids []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, s := range r.services {
+		if s.current != nil && isSelected(s.current) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// editIdleServices calls edit with changeLock, for each of ids that is registered and has no running change.
+func (r *Registry) editIdleServices(ids []string, edit func(*serviceState)) {
+	for _, id := range ids {
+		s := r.retainService(id)
+		if s.changeLock.tryLock() {
+			if s.current != nil {
+				edit(s)
+			}
+			s.changeLock.unlock()
+		}
+		r.releaseService(s)
+	}
+}
+
+// updateDefaultAddresses gives the host's address to the services that name none. It keeps the last one while that is unknown.
+func (r *Registry) updateDefaultAddresses() {
+	ids := r.listServiceIDs(func(s *registration) bool { return s.Definition.Address == "" })
+	if len(ids) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.lifetime, addressInterval)
+	defer cancel()
+	ip, err := r.FindAddress(ctx)
+	if err != nil {
+		return
+	}
+	r.editIdleServices(ids, func(s *serviceState) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		current := s.current
+		address, err := formatAddress(ip, &current.Definition)
+		if err != nil || current.Definition.Address != "" || address == current.Address {
+			return
+		}
+		r.Logger.Info("the host has a new address", "id", s.id, "previous", current.Address, "address", address)
+		// The previous endpoint would stay in its instance if the cluster refused the new address.
+		if r.isOwn(current) {
+			r.Cluster.RemoveInstance(current.Name)
+			current.Name.Instance = generateInstanceID()
+		}
+		current.Address, s.isUnsaved = address, true
+		r.holdInstance(current)
+	})
+}
+
+// resolveOwners decides on each registration that another key has stored, and adds the host's name to the others.
+func (r *Registry) resolveOwners() {
+	// The reads are made without changeLock, so that a deregistration does not wait for a quorum.
+	var foreignName schema.InstanceName
+	foreignIDs := r.listServiceIDs(func(s *registration) bool {
+		if !r.isOwn(s) {
+			foreignName = s.Name
+		}
+		return !r.isOwn(s)
+	})
+	if len(foreignIDs) > 0 {
+		if _, err := r.Cluster.CheckInherited(r.lifetime, foreignName); err != nil { // Later calls return at once.
+			return
+		}
+		r.editIdleServices(foreignIDs, func(s *serviceState) { // The next pass repeats a failure.
+			if s.current.Host.Name == "" {
+				_ = r.resolveOwner(r.lifetime, s)
+			} else {
+				_ = r.resolveInherited(r.lifetime, s)
+			}
+		})
+	}
+	ids := r.listServiceIDs(func(s *registration) bool { return !r.isOwn(s) || s.Host.Name == "" })
+	if len(ids) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.lifetime, changeTimeout)
+	defer cancel()
+	if _, err := r.ensureHostName(ctx); err != nil {
+		r.Logger.Warn("cannot read the host's name for the registrations of Consul's API", "error", err)
+		r.sleep(ownerRetryDelay)
+		return
+	}
+	r.editIdleServices(ids, func(s *serviceState) { _ = r.resolveOwner(r.lifetime, s) })
+}
+
+func (r *Registry) ensureHostName(ctx context.Context) (name string, err error) {
+	r.mutex.Lock()
+	name = r.hostName
+	r.mutex.Unlock()
+	if name != "" {
+		return name, nil
+	}
+	if name, err = r.ReadHostName(ctx); err != nil {
+		return "", err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hostName = name
+	return name, nil
+}
+
+// resolveInherited makes s.current the host's own if the host holds its instance. The caller holds changeLock.
+func (r *Registry) resolveInherited(ctx context.Context, s *serviceState) error {
+	if s.current == nil || r.isOwn(s.current) {
+		return nil
+	}
+	isInherited, err := r.Cluster.CheckInherited(ctx, s.current.Name)
+	if err == nil && isInherited {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.adoptRegistration(s)
+	}
+	return err
+}
+
+// resolveOwner leaves s with a registration of this host, or with none. It waits for the cluster only if another key has
+// stored that. The caller holds changeLock.
+func (r *Registry) resolveOwner(ctx context.Context, s *serviceState) error {
+	if err := r.resolveInherited(ctx, s); err != nil || s.current == nil {
+		return err
+	}
+	if !r.isOwn(s.current) && s.current.Host.Name != "" {
+		if _, err := r.ensureHostName(ctx); err != nil {
+			return err
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch stored := &s.current.Host; {
+	case r.isOwn(s.current):
+		s.isUnsaved = s.isUnsaved || stored.Name != r.hostName
+		stored.Name = r.hostName
+	case stored.Name != "" && stored.Name != r.hostName:
+		r.Logger.Warn("discarding a registration of another host", "id", s.id, "host", stored.Name)
+		r.installRegistration(s, nil)
+		s.isUnsaved = true
+	default: // The instance has ended, or is that of a host whose name was not stored.
+		s.current.Name.Instance = generateInstanceID()
+		r.adoptRegistration(s)
+	}
+	return nil
+}
+
+// adoptRegistration is called with changeLock and the mutex.
+func (r *Registry) adoptRegistration(s *serviceState) {
+	s.current.Host, s.isUnsaved = hostIdentity{r.HostKey, r.hostName}, true
+	r.holdInstance(s.current)
+}
