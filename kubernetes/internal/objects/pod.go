@@ -62,7 +62,7 @@ type Pod struct {
 	Addresses                []netip.Addr
 	// IsActive is set from the pod's scheduling until all its containers have ended for good. It is never set for a
 	// mirror pod, since any node can create one in any namespace and with any labels.
-	IsActive bool
+	IsActive, IsMirror bool
 	// IsTerminating is set once the pod's deletion has begun.
 	IsReady, IsTerminating bool
 	CertificateVolumes     []CertificateVolume
@@ -80,6 +80,7 @@ func newPod(complete *corev1.Pod) *Pod {
 	pod := &Pod{
 		Meta: newMeta(complete), ServiceAccount: spec.ServiceAccountName, NodeName: spec.NodeName, labels: newLabelSet(complete.Labels),
 		IsActive:      !isMirror && spec.NodeName != "" && status.Phase != corev1.PodSucceeded && status.Phase != corev1.PodFailed,
+		IsMirror:      isMirror,
 		IsTerminating: complete.DeletionTimestamp != nil,
 		IsReady: slices.ContainsFunc(status.Conditions, func(condition corev1.PodCondition) bool {
 			return condition.Type == corev1.PodReady && condition.Status == corev1.ConditionTrue

@@ -138,6 +138,11 @@ func (c *Controller) reconcilePod(_ context.Context, key fairqueue.Key) (retryDe
 // listInstances puts the instance of the pod's certificate first, so that no endpoint takes its part of the namespace's share.
 // It modifies the slice services.
 func listInstances(pod *objects.Pod, services []*objects.Service, domain string, grant *instances.Grant, reportProblem func(*objects.Service, error)) (desired []instances.Instance) {
+	for _, service := range services {
+		if pod.IsMirror && service.SelectsPod(pod) {
+			reportProblem(service, fmt.Errorf("pod %s is a static pod, which is never registered, since any node can create one in any namespace", pod.Name))
+		}
+	}
 	if !pod.IsActive {
 		return nil
 	}

@@ -34,7 +34,7 @@ func TestInstancesOfAPod(t *testing.T) {
 		"unscheduled": {func(p *corev1.Pod, _ *corev1.Service) { p.Spec.NodeName = "" }, "", ""},
 		"mirror": {func(p *corev1.Pod, _ *corev1.Service) {
 			p.Annotations = map[string]string{corev1.MirrorPodAnnotationKey: ""}
-		}, "", ""},
+		}, "", "is a static pod"},
 		"other label":   {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.Selector["tier"] = "back" }, "shop.retail", ""},
 		"no selector":   {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.Selector = nil }, "shop.retail", ""},
 		"external name": {func(_ *corev1.Pod, s *corev1.Service) { s.Spec.Type = corev1.ServiceTypeExternalName }, "shop.retail", ""},
