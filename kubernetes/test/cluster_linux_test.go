@@ -35,6 +35,7 @@ type cluster struct {
 	septet    *harness.Cluster
 	// resolver is a client of the development host, which also stands for a machine outside Kubernetes.
 	resolver       *client.Client
+	etcd           *devcluster.Process
 	apiServer      *devcluster.Process
 	apiServerFlags []string
 	kubernetes     *kubernetes.Clientset
@@ -65,7 +66,7 @@ func startCluster(t *testing.T, options devcluster.Options, apiServerFlags ...st
 	t.Setenv("GOMAXPROCS", cmp.Or(os.Getenv("GOMAXPROCS"), "4"))
 	harness.Check(t, os.Symlink(filepath.Join(repository, "deploy"), "deploy"))
 	c.runTestdataScript("create-credentials.sh")
-	c.startProcess("etcd", "--data-dir=etcd", "--unsafe-no-fsync", "--quota-backend-bytes=8000000000")
+	c.etcd = c.startProcess("etcd", "--data-dir=etcd", "--unsafe-no-fsync", "--quota-backend-bytes=8000000000")
 	c.apiServerFlags = append([]string{
 		"--etcd-servers=http://127.0.0.1:2379", "--advertise-address=" + nodeAddress, "--service-cluster-ip-range=10.96.0.0/16",
 		"--tls-cert-file=admin.pem", "--tls-private-key-file=admin.key", "--client-ca-file=ca.pem",

@@ -9,8 +9,11 @@
 **Fix.** The leader saves them in the ConfigMap `septet-shares` of its namespace every 5 s, and a successor loads them before it signs. Expiries are rounded up to an eighth of the lifetime, and
 only the 2,000 largest namespaces are saved, so the value stays below half a ConfigMap.
 
-**Cost.** One write every 5 s while certificates are issued. The last 5 s before a failover are not counted.
+That left three gaps: an orderly stop lost the last 5 s, a successor whose first read failed signed from zero, and a restored ConfigMap was not corrected. A leader now saves at the end of its term
+and also without a change, and the signers wait for the read, unless the ConfigMap is missing or forbidden.
+
+**Cost.** One call every 5 s, and up to 1 s at the end of a term. The last 5 s before a crash are not counted: saving before each issuance would add a write of the whole value to every request.
 
 **What remains.** Each new namespace can still take half of what the others leave free. Kubernetes has no tenant above a namespace, so the controller cannot tell ten namespaces of one tenant from ten tenants.
 
-**Tests.** `TestFloodingNamespaceGainsNothingAtAFailover`, `TestNamespaceKeepsItsCountOfCertificatesThroughAFailover`.
+**Tests.** `TestFloodingNamespaceGainsNothingAtAFailover`, `TestFloodingNamespaceGainsNothingAfterAShortTermOrAFailedRead`, `TestNamespaceKeepsItsCountOfCertificatesThroughAFailover`.

@@ -10,7 +10,7 @@
 for the Lease dials again 2.5 s later, and the waiting watches take that connection.
 
 Short pings had been rejected, because a false alarm would list every pod again. The reflector now resumes a lost watch at its version (`MaxInternalErrorRetryDuration`), and lists after a 410, or
-after a second loss within a minute.
+after a second loss within a minute. Since [a restore of etcd](kubernetes-etcd-restore.md) can hide behind any new connection, a list now follows that too.
 
 **Cost.** An API server or a controller that stalls for 3 s causes a new connection, and a list in progress starts again.
 

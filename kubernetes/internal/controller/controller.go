@@ -78,6 +78,7 @@ type controller struct {
 
 type store interface {
 	Run(context.Context)
+	Invalidate()
 	WaitUntilFilled(context.Context) bool
 }
 
@@ -95,9 +96,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	// A request that hangs must fail in time for a retry.
 	boundedConfig := rest.CopyConfig(config.Kubernetes)
-	boundedConfig.Timeout = renewDeadline / 2
+	boundedConfig.Timeout = leaseCallTimeout
 	discoveryClient, discoveryErr := discovery.NewDiscoveryClientForConfigAndClient(config.Kubernetes, server.newBoundedClient(discoveryTimeout))
 	leases, leasesErr := coordinationv1client.NewForConfigAndClient(boundedConfig, server.newBoundedClient(boundedConfig.Timeout))
 	core, coreErr := corev1client.NewForConfigAndClient(config.Kubernetes, server.httpClient)
@@ -142,10 +142,8 @@ func Run(ctx context.Context, config Config) error {
 		},
 		func(ctx context.Context) error { return c.watchAPIs(ctx, discoveryClient) },
 		func(ctx context.Context) error {
-			reconnectAfterFailures(ctx, func(ctx context.Context) error {
-				_, err := leases.Leases(config.Namespace).Get(ctx, name, metav1.GetOptions{})
-				return err
-			}, server.dialer.CloseAll, c.Logger)
+			probe := func(ctx context.Context) probeResult { return probeLease(ctx, leases.Leases(config.Namespace)) }
+			reconnectAfterFailures(ctx, detectDiscontinuities(probe, c.invalidateStores), server.dialer.CloseAll, c.Logger)
 			return nil
 		},
 		func(ctx context.Context) error {
@@ -226,6 +224,13 @@ func addStore[T any](c *controller, kind schema.GroupVersionKind, selectors ...c
 	return added
 }
 
+func (c *controller) invalidateStores(cause error) {
+	c.Logger.Info("listing every object again", "cause", cause)
+	for _, s := range c.stores {
+		s.Invalidate()
+	}
+}
+
 // waitForStores returns false if ctx ends first.
 func (c *controller) waitForStores(ctx context.Context) bool {
 	return !slices.ContainsFunc(c.stores, func(s store) bool { return !s.WaitUntilFilled(ctx) })
@@ -273,8 +278,9 @@ func (c *controller) runControllers(ctx context.Context, registry *instances.Reg
 		return isCurrent
 	}}
 	checkpointer := &instances.Checkpointer{Registry: registry, Client: c.client, Namespace: c.Namespace, Logger: c.Logger}
-	checkpointer.Synchronize(ctx)
-	tasks := []func(context.Context) error{podController.Run, publisher.Run, checkpointer.Run}
+	tasks := []func(context.Context) error{podController.Run, publisher.Run}
+	// Only issuance waits for the predecessor's counts.
+	signingTasks := []func(context.Context) error{checkpointer.Run}
 	if c.certManagerRequests != nil {
 		tasks = append(tasks, (&reissue.Controller{Requests: c.certManagerRequests, GetList: c.source.GetList, Client: c.client, Logger: c.Logger}).Run)
 	}
@@ -282,11 +288,17 @@ func (c *controller) runControllers(ctx context.Context, registry *instances.Reg
 	for _, issuer := range c.issuers {
 		config.Issuer = issuer.Issuer
 		if config.Requests = issuer.podRequests; config.Requests != nil {
-			tasks = append(tasks, signer.NewForPods(config, c.pods).Run)
+			signingTasks = append(signingTasks, signer.NewForPods(config, c.pods).Run)
 		}
 		if config.Requests = c.certManagerRequests; config.Requests != nil {
-			tasks = append(tasks, signer.NewForCertManager(config).Run)
+			signingTasks = append(signingTasks, signer.NewForCertManager(config).Run)
 		}
 	}
+	tasks = append(tasks, func(ctx context.Context) error {
+		if err := checkpointer.Load(ctx); err != nil {
+			return err
+		}
+		return runAll(ctx, signingTasks...)
+	})
 	return runAll(ctx, tasks...)
 }

@@ -16,6 +16,8 @@ const (
 	leaseDuration = 6 * time.Second
 	renewDeadline = 4 * time.Second
 	retryPeriod   = 500 * time.Millisecond
+	// leaseCallTimeout makes a request that hangs fail in time for a retry.
+	leaseCallTimeout = renewDeadline / 2
 )
 
 // An election chooses the pod that acts. It is no lock: Septet refuses the requests of a process whose incarnation another has

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apimachinery/pkg/util/wait"
@@ -20,8 +22,11 @@ import (
 
 const (
 	checkpointName, checkpointKey = "septet-shares", "certificates.json"
-	// checkpointInterval bounds the writes to etcd, and the time whose certificates a successor does not count.
+	// checkpointInterval bounds the writes to etcd, and the time whose certificates the successor of a crashed leader does not count.
 	checkpointInterval = 5 * time.Second
+	loadRetryDelay     = 300 * time.Millisecond
+	// finalSaveTimeout bounds the delay of the release of the Lease.
+	finalSaveTimeout = time.Second
 	// A checkpoint rounds each expiry up to one of bucketsPerLifetime times, and has only the namespaces with the most
 	// certificates. It then fits a ConfigMap.
 	bucketsPerLifetime      = 8
@@ -32,6 +37,8 @@ const (
 type certificateCounts map[string]map[int64]int
 
 func (a *allowance) exportCounts(lifetime time.Duration) certificateCounts {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	bucketMinutes := int64(lifetime/bucketsPerLifetime/time.Minute) + 1
 	counts, totals := certificateCounts{}, map[string]int{}
 	for minute, countsByNamespace := range a.countsByMinute {
@@ -51,6 +58,8 @@ func (a *allowance) exportCounts(lifetime time.Duration) certificateCounts {
 }
 
 func (a *allowance) importCounts(counts certificateCounts, now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.releaseExpired(now)
 	for namespace, countsByMinute := range counts {
 		for minute, count := range countsByMinute {
@@ -70,26 +79,42 @@ type Checkpointer struct {
 	Logger    *slog.Logger
 
 	isLoaded bool
-	saved    string
 }
 
-// Run saves the counts until ctx ends.
+// Load waits for the predecessor's counts, unless the ConfigMap is missing, forbidden or invalid. Call it before the first issuance.
+func (c *Checkpointer) Load(ctx context.Context) error {
+	return wait.PollUntilContextCancel(ctx, loadRetryDelay, true, func(ctx context.Context) (isDone bool, _ error) {
+		err := c.runStep(ctx, c.loadCounts)
+		return c.isLoaded || apierrors.IsNotFound(err) || apierrors.IsForbidden(err), nil
+	})
+}
+
+// Run saves the counts until ctx ends, and then once more for the successor.
 func (c *Checkpointer) Run(ctx context.Context) error {
-	wait.UntilWithContext(ctx, c.Synchronize, checkpointInterval)
+	wait.UntilWithContext(ctx, func(ctx context.Context) {
+		if c.isLoaded {
+			_ = c.runStep(ctx, c.saveCounts)
+		} else {
+			_ = c.runStep(ctx, c.loadCounts)
+		}
+	}, checkpointInterval)
+	if c.isLoaded {
+		final, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalSaveTimeout)
+		defer cancel()
+		_ = c.runStep(final, c.saveCounts)
+	}
 	return nil
 }
 
-// Synchronize loads the predecessor's counts until that has succeeded, and afterwards saves them. Call it before the first issuance.
-func (c *Checkpointer) Synchronize(ctx context.Context) {
+// runStep logs the error that it returns.
+func (c *Checkpointer) runStep(ctx context.Context, step func(context.Context) error) error {
 	call, cancel := context.WithTimeout(ctx, checkpointInterval)
 	defer cancel()
-	step := c.saveCounts
-	if !c.isLoaded {
-		step = c.loadCounts
-	}
-	if err := step(call); err != nil && ctx.Err() == nil {
+	err := step(call)
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		c.Logger.Error("cannot keep the namespaces' counts of certificates", "configmap", checkpointName, "error", err)
 	}
+	return err
 }
 
 func (c *Checkpointer) loadCounts(ctx context.Context) error {
@@ -97,21 +122,19 @@ func (c *Checkpointer) loadCounts(ctx context.Context) error {
 	if err := c.Client.Get(ctx, types.NamespacedName{Namespace: c.Namespace, Name: checkpointName}, &stored); err != nil {
 		return err
 	}
-	c.isLoaded, c.saved = true, cmp.Or(stored.Data[checkpointKey], "{}")
+	c.isLoaded = true
 	var counts certificateCounts
-	if err := json.Unmarshal([]byte(c.saved), &counts); err != nil {
+	if err := json.Unmarshal([]byte(cmp.Or(stored.Data[checkpointKey], "{}")), &counts); err != nil {
 		return fmt.Errorf("%s: %w", checkpointKey, err)
 	}
-	return c.Registry.client.RunOnLoop(func() { c.Registry.allowance.importCounts(counts, time.Now()) })
+	c.Registry.allowance.importCounts(counts, time.Now())
+	return nil
 }
 
+// saveCounts also sends unchanged counts, since the ConfigMap may have been restored or replaced. etcd then gets no write if it was not.
 func (c *Checkpointer) saveCounts(ctx context.Context) error {
-	var counts certificateCounts
-	if err := c.Registry.client.RunOnLoop(func() { counts = c.Registry.allowance.exportCounts(c.Registry.config.GetLeaseLifetime()) }); err != nil {
-		return err
-	}
-	encoded, err := json.Marshal(counts)
-	if err != nil || string(encoded) == c.saved {
+	encoded, err := json.Marshal(c.Registry.allowance.exportCounts(c.Registry.config.GetLeaseLifetime()))
+	if err != nil {
 		return err
 	}
 	patch, err := json.Marshal(map[string]any{"data": map[string]string{checkpointKey: string(encoded)}})
@@ -119,9 +142,5 @@ func (c *Checkpointer) saveCounts(ctx context.Context) error {
 		return err
 	}
 	target := &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Namespace: c.Namespace, Name: checkpointName}}
-	if err := c.Client.Patch(ctx, target, client.RawPatch(types.MergePatchType, patch)); err != nil {
-		return err
-	}
-	c.saved = string(encoded)
-	return nil
+	return c.Client.Patch(ctx, target, client.RawPatch(types.MergePatchType, patch))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,6 +45,8 @@ func (e *DelayError) Error() string { return e.Reason }
 
 // An allowance counts the unexpired certificates that the leaders have requested for each namespace.
 type allowance struct {
+	// mutex lets a Checkpointer read the counts after the client's loop has ended.
+	mutex  sync.Mutex
 	budget fairshare.Budget[string]
 	// countsByMinute has those that expire in each Unix minute. None is left before firstMinute.
 	countsByMinute map[int64]map[string]int
@@ -74,6 +77,8 @@ func (a *allowance) addCount(namespace string, minute int64, count int) {
 
 // reserve returns nil if namespace holds as many certificates as remain free.
 func (a *allowance) reserve(namespace string, now time.Time, lifetime time.Duration, capacity int) (cancel func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.releaseExpired(now)
 	if !a.budget.Reserve(namespace, 1, capacity) {
 		return nil
@@ -81,6 +86,8 @@ func (a *allowance) reserve(namespace string, now time.Time, lifetime time.Durat
 	minute := now.Add(lifetime).Unix() / 60
 	a.addCount(namespace, minute, 1)
 	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
 		if counts := a.countsByMinute[minute]; counts[namespace] > 0 {
 			counts[namespace]--
 			a.budget.Release(namespace, 1)

@@ -3,8 +3,10 @@ package objects
 import (
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -32,6 +34,9 @@ type Store[T any] struct {
 	markFilled func()
 	// relists takes the calls of Relist to Run, each as the function that ends it.
 	relists chan func()
+	// invalidated has a value from a call of Invalidate until its list starts.
+	invalidated chan struct{}
+	listCount   atomic.Int64
 
 	// changeMutex orders the changes and their callbacks, which may read the Store. It guards callbacks.
 	changeMutex sync.Mutex
@@ -47,13 +52,22 @@ func NewStore[T any](kind schema.GroupVersionKind, source toolscache.ListerWatch
 	filled := make(chan struct{})
 	return &Store[T]{
 		Kind: kind, source: source, filled: filled, markFilled: sync.OnceFunc(func() { close(filled) }), relists: make(chan func()),
-		callbacks: map[*func(previous, current *T)]bool{}, namespaces: map[string]map[string]*T{},
+		invalidated: make(chan struct{}, 1), callbacks: map[*func(previous, current *T)]bool{}, namespaces: map[string]map[string]*T{},
 	}
 }
 
 // Run follows the API server until ctx ends.
 func (s *Store[T]) Run(ctx context.Context) {
-	for onList := func() {}; ctx.Err() == nil; {
+	go s.relistAfterInvalidations(ctx)
+	// pendingRelists has the calls that await a list. Only the running reflector uses it, or Run while there is none.
+	var pendingRelists []func()
+	onList := func() {
+		for _, endRelist := range pendingRelists {
+			endRelist()
+		}
+		pendingRelists = nil
+	}
+	for ctx.Err() == nil {
 		reflector := toolscache.NewReflectorWithOptions(compactLists(s.source, s.compactListed), nil, storeWriter[T]{s, onList}, toolscache.ReflectorOptions{
 			Name: s.Kind.Kind, TypeDescription: s.Kind.String(), Backoff: &wait.Backoff{Duration: reconnectDelay, Jitter: 1},
 		})
@@ -61,17 +75,40 @@ func (s *Store[T]) Run(ctx context.Context) {
 		reflectorContext, stopReflector := context.WithCancel(ctx)
 		var running wait.Group
 		running.StartWithContext(reflectorContext, reflector.RunWithContext)
+		var endRelist func()
 		select {
-		case onList = <-s.relists:
+		case endRelist = <-s.relists:
 		case <-ctx.Done():
 		}
 		stopReflector()
 		running.Wait()
+		pendingRelists = append(pendingRelists, endRelist)
 	}
 }
 
+// Invalidate makes s list again, and does not block. A list that an earlier call has started ends first, so frequent calls starve none.
+func (s *Store[T]) Invalidate() {
+	select {
+	case s.invalidated <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store[T]) relistAfterInvalidations(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-s.invalidated:
+			_ = s.Relist(ctx) // The error is that of ctx.
+		case <-ctx.Done():
+		}
+	}
+}
+
+// CountLists returns the number of lists that s has applied. Each may have undone changes, since etcd may have been restored.
+func (s *Store[T]) CountLists() int64 { return s.listCount.Load() }
+
 // Relist returns nil once s has every change that precedes the call, and otherwise the error of ctx. A watch can lag by
-// any time without a sign, so Relist replaces the reflector, whose first list is consistent. Calls must not overlap.
+// any time without a sign, so Relist replaces the reflector, whose first list is consistent.
 func (s *Store[T]) Relist(ctx context.Context) error {
 	listed, markListed := context.WithCancel(ctx)
 	defer markListed()
@@ -83,12 +120,14 @@ func (s *Store[T]) Relist(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// compactListed returns the stored object if complete has its version, so that a second list does not double the memory.
+// compactListed returns the stored object if complete equals it, so that a second list does not double the memory.
+// Equal resource versions do not suffice, since a restored etcd assigns them again.
 func (s *Store[T]) compactListed(complete runtime.Object) runtime.Object {
-	if stored := s.Get(getKey(complete)); stored != nil && getResourceVersion(stored) == getResourceVersion(complete) {
+	compact := Compact(complete)
+	if stored := s.Get(getKey(complete)); reflect.DeepEqual(stored, compact) {
 		return any(stored).(runtime.Object)
 	}
-	return Compact(complete)
+	return compact
 }
 
 // WaitUntilFilled returns false if ctx ends before the first list.
@@ -173,8 +212,6 @@ func getKey(object any) types.NamespacedName {
 	return types.NamespacedName{Namespace: object.(metav1.Object).GetNamespace(), Name: object.(metav1.Object).GetName()}
 }
 
-func getResourceVersion(object any) string { return object.(metav1.Object).GetResourceVersion() }
-
 func (w storeWriter[T]) Add(object any) error { return w.Update(object) }
 
 func (w storeWriter[T]) Update(object any) error {
@@ -204,6 +241,7 @@ func (w storeWriter[T]) Replace(objects []any, _ string) error {
 			w.setObject(key, listed)
 		}
 	}
+	w.listCount.Add(1)
 	w.markFilled()
 	w.onList()
 	return nil

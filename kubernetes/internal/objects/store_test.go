@@ -24,6 +24,8 @@ type fakeServer struct {
 	// versions has the resource version of each pod by its name.
 	versions map[string]string
 	watcher  *watch.FakeWatcher
+	// nodeName is that of every pod.
+	nodeName string
 }
 
 func newTestPod(name, version string) *corev1.Pod {
@@ -38,7 +40,9 @@ func (s *fakeServer) ListWithContext(context.Context, metav1.ListOptions) (runti
 	}
 	list := &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: "9"}}
 	for name, version := range s.versions {
-		list.Items = append(list.Items, *newTestPod(name, version))
+		pod := newTestPod(name, version)
+		pod.Spec.NodeName = s.nodeName
+		list.Items = append(list.Items, *pod)
 	}
 	return list, nil
 }
@@ -104,6 +108,28 @@ func TestStoreReportsTheChangesOfAnOutageWithinASecondOfItsEnd(t *testing.T) {
 		requireChanges("changed@2 to changed@6", "deleted@3 to none", "none to added@7")
 		if count := len(store.List("retail")); count != 3 {
 			t.Errorf("the store has %d pods, expected 3", count)
+		}
+	})
+}
+
+func TestInvalidationReplacesAnObjectWhoseVersionIsReusedAndEndsAnOverlappingRelist(t *testing.T) {
+	//nolint:reassign // The default handlers compare the bubble's clock with the real one, and then sleep for years.
+	utilruntime.ErrorHandlers = nil
+	synctest.Test(t, func(t *testing.T) {
+		server := &fakeServer{versions: map[string]string{"shop": "1"}, nodeName: "lost"}
+		store := NewStore[Pod](corev1.SchemeGroupVersion.WithKind("Pod"), server)
+		go store.Run(t.Context())
+		store.WaitUntilFilled(t.Context())
+		server.changeState(func() { server.isDown, server.nodeName = true, "restored" })
+		relisted := make(chan error, 1)
+		go func() { relisted <- store.Relist(t.Context()) }()
+		synctest.Wait()
+		store.Invalidate()
+		synctest.Wait()
+		server.changeState(func() { server.isDown = false })
+		time.Sleep(time.Second)
+		if nodeName := store.List("retail")[0].NodeName; nodeName != "restored" || len(relisted) == 0 {
+			t.Errorf("the pod has the node %q, and %d calls of Relist have ended; expected the restored node and 1", nodeName, len(relisted))
 		}
 	})
 }

@@ -46,8 +46,14 @@ type Controller struct {
 	Client  client.Client
 	Logger  *slog.Logger
 
-	// replaced maps the key of each request whose certificate is no longer in use to its UID.
+	// replaced maps the key of each request whose certificate is no longer in use to its replacement.
 	replaced sync.Map
+}
+
+// A replacement holds only until the next list of the requests, since a restore of etcd can bring a certificate back into use.
+type replacement struct {
+	uid       types.UID
+	listCount int64
 }
 
 // A certificateStatus has the fields of a Certificate that a Controller reads.
@@ -78,9 +84,10 @@ func (c *Controller) watchChanges(ctx context.Context, enqueue func(fairqueue.Ke
 		enqueueIfEnded(current)
 	})
 	var scanned *revocation.List
+	var scannedListCount int64
 	go wait.UntilWithContext(ctx, func(context.Context) {
-		if list := c.GetList(); list != scanned {
-			scanned = list
+		if list, listCount := c.GetList(), c.Requests.CountLists(); list != scanned || listCount != scannedListCount {
+			scanned, scannedListCount = list, listCount
 			for _, request := range c.Requests.List(metav1.NamespaceAll) {
 				enqueueIfEnded(request)
 			}
@@ -93,7 +100,7 @@ func (c *Controller) checkCertificate(request *objects.Request) error {
 	if request == nil || request.Issued == nil {
 		return nil
 	}
-	if uid, _ := c.replaced.Load(request.GetKey()); uid == request.UID {
+	if stored, _ := c.replaced.Load(request.GetKey()); stored == (replacement{request.UID, c.Requests.CountLists()}) {
 		return nil
 	}
 	name := schema.InstanceName{Service: request.Issued.OwnerName, Instance: string(request.UID)}
@@ -101,7 +108,7 @@ func (c *Controller) checkCertificate(request *objects.Request) error {
 }
 
 func (c *Controller) reconcileRequest(ctx context.Context, key fairqueue.Key) (retryDelay time.Duration, err error) {
-	request := c.Requests.Get(key)
+	listCount, request := c.Requests.CountLists(), c.Requests.Get(key)
 	cause := c.checkCertificate(request)
 	if cause == nil {
 		return 0, nil
@@ -120,7 +127,7 @@ func (c *Controller) reconcileRequest(ctx context.Context, key fairqueue.Key) (r
 	isIssuing := slices.ContainsFunc(status.Conditions, func(c map[string]any) bool { return c["type"] == conditionIssuing && c["status"] == "True" })
 	switch remainingDelay := time.Until(status.LastFailureTime.Add(failureDelay)); {
 	case owner.GetUID() != issued.OwnerUID || status.Revision > issued.Revision:
-		c.replaced.Store(key, request.UID)
+		c.replaced.Store(key, replacement{request.UID, listCount})
 		return 0, nil
 	case isIssuing || status.Revision < issued.Revision:
 		return progressInterval, nil

@@ -95,7 +95,8 @@ type answer struct {
 	uid         types.UID
 	certificate *renewal.Certificate
 	issuedAt    time.Time
-	isWritten   bool
+	// answered is the object of the cache whose status has been written. A list replaces it, and after a restore of etcd may show it as pending.
+	answered *objects.Request
 }
 
 // A Signer answers one kind of request for one issuer.
@@ -135,11 +136,11 @@ func (s *Signer) reconcileRequest(ctx context.Context, key fairqueue.Key) (retry
 	}
 	stored, _ := s.answers.Load(key)
 	known, _ := stored.(*answer)
-	if known == nil || known.uid != request.UID || !known.isWritten && time.Since(known.issuedAt) > maxCertificateAge {
+	if known == nil || known.uid != request.UID || known.answered != request && time.Since(known.issuedAt) > maxCertificateAge {
 		known = &answer{uid: request.UID}
 		s.answers.Store(key, known)
 	}
-	if known.isWritten {
+	if known.answered == request {
 		return 0, nil
 	}
 	if known.certificate == nil {
@@ -206,7 +207,7 @@ func (s *Signer) writeStatus(ctx context.Context, request *objects.Request, know
 	defer cancel()
 	switch err = s.Client.Status().Patch(ctx, target, client.RawPatch(types.MergePatchType, patch)); {
 	case err == nil:
-		known.isWritten, known.certificate = true, nil
+		known.answered = request
 		s.Answers.WithLabelValues(s.Requests.Kind.Kind, result).Inc()
 	case !apierrors.IsConflict(err) && !apierrors.IsNotFound(err):
 		return fmt.Errorf("write the status: %w", err)
