@@ -21,6 +21,8 @@ No member proposes a `MarkHostsDown`, so no live host is marked. `sim.TestEndpoi
 **Cost.** An endpoint of an earlier program whose host never returns stays until its lease ends, where the deleted detector took 30 s. Marking all such endpoints
 at the raise would remove those of every live host until its agent has retried. Version 1 issues no certificate before the raise, since a request now always accepts terms.
 
+The scripts `restore-old-tokens` and `restore-unmonitored-after-upgrade` used hosts at state version 2, so their steps are now refused. Copies that first raise the version to 5 hold.
+
 ## What stays, and why
 
 | Code | Reason |
