@@ -27,6 +27,9 @@ run in a new network namespace, and need Linux with unshare, ip and tc in PATH.`
   septet-fleet sites --fault false-estimates,bad-shares --faulty r1,r4 -- --instances 8100 --rate 270 --hosts 1000
   septet-fleet sites --relays 6 --relay-fault forge-refusals -- --instances 8100 --rate 270 --hosts 1000`,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if err := options.EnterNamespace(command.Context()); err != nil {
+				return err
+			}
 			removeDirectory, err := prepareCluster(&options.ClusterOptions, false)
 			if err != nil {
 				return err

@@ -60,6 +60,15 @@ func TestLateMembersCountAHostAfterTheirRestart(t *testing.T) {
 	}
 }
 
+func TestKnownBugMembersThatAnswerVeryLateHearNoHostWithinTheTimeout(t *testing.T) {
+	c := startSender(0)
+	c.overloadMembers(17*time.Second, 0)
+	c.RunFor(time.Minute)
+	if c.restartMembers(); c.awaitSilentQuorum(Timeout) == nil {
+		t.Error("the members have heard the host in time, so the bug is fixed: invert this test, and remove the known issue")
+	}
+}
+
 // A member forwards the rounds, since the host has no relay or its relay returns nothing. It replies after the round has ended.
 func TestLateForwardingMemberCountsAHostAfterARestart(t *testing.T) {
 	for _, lacksRelays := range []bool{false, true} {

@@ -162,15 +162,23 @@ func (c *fakeCluster) restartMembers() {
 // requireHeard runs for five minutes, in which no quorum, liars included, may lack a row for maxSilence.
 func (c *fakeCluster) requireHeard(t *testing.T, maxSilence time.Duration) {
 	t.Helper()
+	if silent := c.awaitSilentQuorum(maxSilence); silent != nil {
+		t.Fatalf("at %v the members %v have heard nothing for %v", c.Now(), silent, maxSilence)
+	}
+}
+
+// awaitSilentQuorum returns the members of the first quorum that has heard nothing for maxSilence, or nil after 5 minutes.
+func (c *fakeCluster) awaitSilentQuorum(maxSilence time.Duration) []schema.MemberID {
 	for range 3000 {
 		c.RunFor(100 * time.Millisecond)
 		silent := slices.DeleteFunc(slices.Clone(allMembers), func(id schema.MemberID) bool {
 			return !slices.Contains(c.liars, id) && c.Now()-c.heardAt[id] < maxSilence
 		})
 		if len(silent) >= c.membership.Quorum() {
-			t.Fatalf("at %v the members %v have heard nothing for %v", c.Now(), silent, maxSilence)
+			return silent
 		}
 	}
+	return nil
 }
 
 func TestCorrectRelayIsTheOnlyPathWithTwoStoppedMembers(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -87,9 +88,31 @@ func expectPublicationWithoutAQuorum(t *testing.T, cluster *Cluster, workload *W
 func expectLargerCheckpoints(t *testing.T, survivors []*Replica, size int64) {
 	t.Helper()
 	for _, survivor := range survivors {
-		publishedSize, err := strconv.ParseInt(strings.Split(string(readCheckpoint(t, survivor)), "\n")[1], 10, 64)
-		if err != nil || publishedSize <= size {
-			t.Errorf("the checkpoint of %s has size %d and error %v, expected more than %d", survivor.Name, publishedSize, err, size)
+		if publishedSize := readCheckpointSize(t, survivor); publishedSize <= size {
+			t.Errorf("the checkpoint of %s has size %d, expected more than %d", survivor.Name, publishedSize, size)
 		}
+	}
+}
+
+func readCheckpointSize(t *testing.T, replica *Replica) int64 {
+	t.Helper()
+	size, err := strconv.ParseInt(strings.Split(string(readCheckpoint(t, replica)), "\n")[1], 10, 64)
+	require(t, err)
+	return size
+}
+
+func TestKnownBugCheckpointOfStateVersion4OmitsAConfirmedRevocationAfterACrash(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, 4)
+	revocation, size := submitRevocation(t, cluster, workload, func() {})
+	require(t, cluster.RunUntil(5*time.Second, "the revocation is confirmed", revocation.HasEnded))
+	crashAll(cluster.Replicas...)
+	isOmitted := func(replica *Replica) bool {
+		startAll(replica)
+		defer crashAll(replica)
+		require(t, cluster.RunFor(5*time.Second))
+		return readCheckpointSize(t, replica) <= size
+	}
+	if !slices.ContainsFunc(cluster.Replicas, isOmitted) {
+		t.Error("every checkpoint has the revocation, so the bug is fixed: invert this test, and remove the known issue")
 	}
 }

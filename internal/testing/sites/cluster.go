@@ -128,17 +128,17 @@ type Cluster struct {
 	options ClusterOptions
 }
 
-// StartCluster returns a serving Cluster, which the caller closes. To limit bandwidth or cut a link, it first
-// executes the program again in a new network namespace.
+// EnterNamespace executes the program again in a new network namespace, if the options limit bandwidth or cut a link. So it
+// must precede every step that cannot be repeated.
+func (o *ClusterOptions) EnterNamespace(ctx context.Context) error {
+	if err := o.Validate(); err != nil || !o.shapesTraffic() {
+		return err
+	}
+	return enterNamespace(ctx)
+}
+
+// StartCluster returns a serving Cluster, which the caller closes. It must follow EnterNamespace.
 func StartCluster(ctx context.Context, options ClusterOptions) (_ *Cluster, err error) {
-	if err := options.Validate(); err != nil {
-		return nil, err
-	}
-	if options.shapesTraffic() {
-		if err := enterNamespace(ctx, options.Executable); err != nil {
-			return nil, err
-		}
-	}
 	septetPath := filepath.Join(options.Directory, "bin", chaos.SeptetProgram)
 	if err := errors.Join(os.Mkdir(filepath.Dir(septetPath), 0o755), os.Symlink(options.Executable, septetPath)); err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ const (
 
 // enterNamespace returns only in a new network namespace, which it recognizes by a loopback interface
 // that is down. Otherwise it executes the program again in one.
-func enterNamespace(ctx context.Context, executable string) error {
+func enterNamespace(ctx context.Context) error {
 	loopback, err := net.InterfaceByName("lo")
 	if err != nil {
 		return fmt.Errorf("a bandwidth limit or a cut link needs Linux: %w", err)
@@ -39,6 +39,10 @@ func enterNamespace(ctx context.Context, executable string) error {
 		)
 	}
 	path, err := exec.LookPath("unshare")
+	if err != nil {
+		return err
+	}
+	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
