@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -14,19 +15,27 @@ func (p *Planner) fetchHistoryPages(s *survey, plan *schema.RecoveryPlan, firstI
 	return p.collectPages(plan, firstIndex, func(id schema.HistoryPageID) *schema.HistoryPage { return p.fetchHistoryPage(s, id) })
 }
 
+// compareTransferTimes orders members by the time spent on them, so that a slow one costs no more than any other.
+func (p *Planner) compareTransferTimes(a, b *member) int {
+	return cmp.Compare(p.transferTimes[a.ID], p.transferTimes[b.ID])
+}
+
+func (p *Planner) callTimed(callee *member, message protocol.Message) Reply {
+	start := p.network.Now()
+	reply := p.callAll([]Call{{callee.answeredAddress, message}})[0]
+	p.transferTimes[callee.ID] += p.network.Now().Sub(start)
+	return reply
+}
+
 // fetchHistoryPage asks the participants in turn, and returns nil if none has the page.
 func (p *Planner) fetchHistoryPage(s *survey, id schema.HistoryPageID) *schema.HistoryPage {
 	if page := p.pages[id]; page != nil {
 		return page
 	}
-	sources := s.listParticipants()
-	if index := slices.IndexFunc(sources, func(m *member) bool { return m.ID == p.pageSource }); index > 0 {
-		sources = slices.Concat(sources[index:], sources[:index])
-	}
-	for _, source := range sources {
-		reply, err := getMessage[*protocol.HistoryPageReply](p.callAll([]Call{{source.answeredAddress, &protocol.GetHistoryPage{ID: id}}})[0])
+	for _, source := range slices.SortedStableFunc(slices.Values(s.listParticipants()), p.compareTransferTimes) {
+		reply, err := getMessage[*protocol.HistoryPageReply](p.callTimed(source, &protocol.GetHistoryPage{ID: id}))
 		if err == nil && reply.Page.ComputeID() == id {
-			p.pages[id], p.pageSource = &reply.Page, source.ID
+			p.pages[id] = &reply.Page
 			return &reply.Page
 		}
 	}
@@ -48,39 +57,24 @@ func (p *Planner) selectHistoryPages(s *survey, plan *schema.RecoveryPlan) (warn
 	return []string{"no participant has supplied the oldest of the lost revocations, which the request names after UNDO; to keep them, start every member and plan again"}
 }
 
-// sendSignRequests returns the last reply of each of asked to request. It supplies each page that a member lacks, at most once.
-func (p *Planner) sendSignRequests(s *survey, asked []*member, request *protocol.SignRecovery) []Reply {
-	type supply struct {
-		member schema.MemberID
-		page   schema.HistoryPageID
+// supplyHistoryPages gives the members of awaited the pages that they ask for, and passes each further reply to request to handleReply.
+// It ends at the timeout, or settleTimeout after hasQuorum. A member keeps its pages, so a later call continues the transfer.
+func (p *Planner) supplyHistoryPages(s *survey, request *protocol.SignRecovery, awaited map[*member]schema.HistoryPageID, handleReply func(*member, Reply), hasQuorum func() bool) {
+	if len(awaited) == 0 || request.Plan.FirstRepeatedIndex == 0 {
+		return
 	}
-	if plan := &request.Plan; plan.FirstRepeatedIndex != 0 {
-		p.fetchHistoryPages(s, plan, plan.FirstRepeatedIndex)
+	p.fetchHistoryPages(s, &request.Plan, request.Plan.FirstRepeatedIndex)
+	suppliedCounts, hadQuorum := map[*member]int{}, false
+	for deadline := p.network.Now().Add(p.timeout); len(awaited) > 0 && p.network.Now().Before(deadline); {
+		if !hadQuorum && hasQuorum() {
+			hadQuorum, deadline = true, p.network.Now().Add(settleTimeout)
+		}
+		next := slices.MinFunc(s.selectMembers(func(m *member) bool { return awaited[m] != schema.HistoryPageID{} }), p.compareTransferTimes)
+		page := p.pages[awaited[next]]
+		delete(awaited, next)
+		if suppliedCounts[next]++; page != nil && suppliedCounts[next] <= len(p.pages) {
+			p.callTimed(next, &protocol.StoreHistoryPage{Page: *page}) // The next reply shows a failure.
+			handleReply(next, p.callTimed(next, request))
+		}
 	}
-	isSupplied := map[supply]bool{}
-	replies := make([]Reply, len(asked))
-	for remaining := asked; len(remaining) > 0; {
-		var signCalls, storeCalls []Call
-		for _, member := range remaining {
-			signCalls = append(signCalls, Call{member.answeredAddress, request})
-		}
-		var supplied []*member
-		for index, reply := range p.callAll(signCalls) {
-			member := remaining[index]
-			if missing, isMissing := reply.Message.(*protocol.MissingHistoryPage); isMissing {
-				reply.Message, reply.Err = nil, schema.Refuse(schema.Unavailable, "it lacks page %d of the lost revocations", missing.ID.Number)
-				if page := p.pages[missing.ID]; page != nil && !isSupplied[supply{member.ID, missing.ID}] {
-					isSupplied[supply{member.ID, missing.ID}] = true
-					supplied = append(supplied, member)
-					storeCalls = append(storeCalls, Call{member.answeredAddress, &protocol.StoreHistoryPage{Page: *page}})
-				}
-			}
-			replies[slices.Index(asked, member)] = reply
-		}
-		if len(storeCalls) > 0 {
-			p.callAll(storeCalls) // The next reply to request shows a failure.
-		}
-		remaining = supplied
-	}
-	return replies
 }

@@ -74,14 +74,16 @@ type Planner struct {
 	failures map[string]Reply
 	// abandonedAddresses keep their failures during a Submit, which needs no answer from them.
 	abandonedAddresses []string
-	// pages holds the verified history pages, and pageSource is the member that has supplied the last.
-	pages      map[schema.HistoryPageID]*schema.HistoryPage
-	pageSource schema.MemberID
+	// pages holds the verified history pages.
+	pages map[schema.HistoryPageID]*schema.HistoryPage
+	// transferTimes holds the time that the transfers of pages have spent on each member.
+	transferTimes map[schema.MemberID]time.Duration
 }
 
 // New returns a Planner that has made no call yet.
 func New(config Config) *Planner {
 	p := &Planner{network: config.Network, timeout: config.Timeout, collectPages: config.CollectPages, failures: map[string]Reply{}, pages: map[schema.HistoryPageID]*schema.HistoryPage{}}
+	p.transferTimes = map[schema.MemberID]time.Duration{}
 	p.setChain(config.Chain)
 	for _, address := range config.Addresses {
 		p.addAddress(address)

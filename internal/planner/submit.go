@@ -140,18 +140,32 @@ func (p *Planner) checkPlanIsCurrent(s *survey, plan *schema.RecoveryPlan) *Erro
 func (p *Planner) requestSignatures(s *survey, request *protocol.SignRecovery, signatures map[schema.MemberID]schema.Cosignature) *Error {
 	hasSigned := func(m *member) bool { return signatures[m.ID].Member == m.ID }
 	asked := s.selectMembers(func(m *member) bool { return m.isParticipant() && !hasSigned(m) })
-	for i, reply := range p.sendSignRequests(s, asked, request) {
+	awaitedPages := map[*member]schema.HistoryPageID{}
+	handleReply := func(sender *member, reply Reply) {
+		if missing, isMissing := reply.Message.(*protocol.MissingHistoryPage); isMissing && missing.ID != (schema.HistoryPageID{}) {
+			awaitedPages[sender] = missing.ID
+			sender.failure = schema.Refuse(schema.Unavailable, "it lacks page %d of the lost revocations", missing.ID.Number)
+			return
+		}
 		signature, err := getMessage[*protocol.RecoverySignature](reply)
-		if err == nil && signature.Member != asked[i].ID {
-			err = fmt.Errorf("its signature names the member ID %d, expected %d", signature.Member, asked[i].ID)
+		if err == nil && signature.Member != sender.ID {
+			err = fmt.Errorf("its signature names the member ID %d, expected %d", signature.Member, sender.ID)
 		}
 		if err == nil {
 			err = p.chain.VerifyRecoverySignature(&request.Plan, signature.Cosignature)
 		}
-		if asked[i].failure = err; err == nil {
-			signatures[asked[i].ID] = signature.Cosignature
+		if sender.failure = err; err == nil {
+			signatures[sender.ID] = signature.Cosignature
 		}
 	}
+	calls := make([]Call, len(asked))
+	for i, member := range asked {
+		calls[i] = Call{member.answeredAddress, request}
+	}
+	for i, reply := range p.callAll(calls) {
+		handleReply(asked[i], reply)
+	}
+	p.supplyHistoryPages(s, request, awaitedPages, handleReply, func() bool { return s.isQuorum(s.selectMembers(hasSigned)) })
 	signers := s.selectMembers(hasSigned)
 	if !s.isQuorum(signers) {
 		return s.explainMissingSignatures(signers)

@@ -8,6 +8,9 @@
 
 **Fix (state version 5).** They move to pages, which the members keep in their key directories and the recovery logs. The page was first a field of `SignRecovery`, whose longest form then exceeded a call.
 
+The planner first moved the pages in rounds, from one source, and without its timeout. An independent tester saw one member without pages delay a submission by 46 s.
+It now always calls the member on which it has spent the least time, and stops 2 s after a quorum has signed: `planner.TestSlowMemberDoesNotDelayEachPage`.
+
 The independent verifier, `tools/verifier`, could not read a plan with a `control_source` at all. It now reads both optional fields of a plan.
 
 **Cost.** A new entry type, two calls, and up to 3 MiB in the state and in each key directory. The limit is now about 98,000 hosts, and the request names what precedes it.
