@@ -10,7 +10,7 @@ and [a revocation that did so for 4 s](bugs/endpoints/revocation-stalls-writes.m
 | A service's first or last live endpoint | all leaves of the service | 48 endpoints, or one and a transition |
 | Its 49th member | all its instances, also the withdrawn | its 48 members |
 | The queue of marks and adoptions | 1,792 endpoints of up to 190 leaves each | counts their leaves |
-| Expiry | 2,048 leases of as many leaves | 16,384 changes of leaves |
+| Expiry | 2,048 leases of as many leaves | 16,384 leaves, beyond 8 of each lease |
 | The revocation of a host, also when a recovery repeats it | all its leases and leaves | its certificates at once; its leases within a budget |
 | A revocation that is refused for a lease outside the scope | all leases, for each copy that a faulty leader proposes | once in a batch |
 | A change of a group, the revocation of a token | one record; hosts meet it at their next request | the same |
@@ -40,6 +40,11 @@ name's keys by it at the first need, so a step reads only the records that it mo
 Rewriting 48 endpoints with 64 tags still takes as long as a budget, and a host can cause that with each request. The charge for it used to go to the bucket of all operations.
 It now has its own, which refuses only a new or changed healthy endpoint: each cycle of changes needs one of those. The start or reversal of a transition costs one budget, whatever its length.
 Charging its true length would refuse an honest host for minutes after one registration. The debt ends after 15 s, and a higher rate in the grant lowers the charge.
+
+## Expiry
+
+Its budget first counted the changes of the trie. Those depend on the order of an endpoint's leaves, so the independent checker could not follow them, and
+stopped comparing every head once a service with 2,048 leaves of options had a lapse. The budget now has the unit of the others, and the checker is exact again up to 1,024 instances.
 
 ## What remains
 

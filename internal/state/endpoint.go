@@ -138,6 +138,7 @@ func (t *transaction) replaceLeaves(name, datacenter string, before *instance, o
 	for index := range next {
 		t.names.setLeaf(&next[index])
 	}
+	t.addedLeafCount += len(s.newLeaves) - len(s.oldLeaves)
 	return max(len(s.oldLeaves), len(s.newLeaves))
 }
 

@@ -10,8 +10,8 @@ import (
 // batch adds two, so that expiry outpaces creation.
 const baseExpiryBudget = 2048
 
-// baseExpiryLeafBudget bounds, from state version 5 on, the changes of the name trie that the expiries of an empty batch make.
-// Each change by a request adds two.
+// baseExpiryLeafBudget bounds, from state version 5 on, the sum of countLeafCost over the expiries of an empty batch.
+// Each leaf that its requests have added to the endpoints adds two.
 const baseExpiryLeafBudget = 8 * baseExpiryBudget
 
 // loadDeadline returns the log age after which a record expires.
@@ -43,8 +43,8 @@ func (t *transaction) expireRecords() {
 	if t.rules.ExpiresHosts {
 		t.indexes.resumeDeferredTimers()
 	}
-	maxNameCount := baseExpiryLeafBudget + 3*len(t.names)
-	for budget > 0 && (len(t.names) < maxNameCount || !t.rules.BoundsEndpointWork) {
+	leafBudget := baseExpiryLeafBudget + 2*max(t.addedLeafCount, 0)
+	for budget > 0 && (leafBudget > 0 || !t.rules.BoundsEndpointWork) {
 		timer, found := t.indexes.popTimerBefore(t.seal.Age)
 		if !found {
 			return
@@ -62,7 +62,9 @@ func (t *transaction) expireRecords() {
 			t.indexes.addTimer(deadline, timer.key)
 			continue
 		}
+		t.work = endpointWork{}
 		t.expireRecord(timer.key, value)
+		leafBudget -= t.countLeafCost()
 		budget--
 	}
 }

@@ -107,9 +107,7 @@ func TestRandomTransitionsMatchTheIndependentModel(t *testing.T) {
 				if step%5 == 0 {
 					h.follower = h.restoreMachine()
 				}
-				if seed%2 == 0 { // The model is exact only if few leaves lapse together.
-					h.advanceAge(time.Duration(random.IntN(2)*random.IntN(20)) * time.Second)
-				}
+				h.advanceAge(time.Duration(random.IntN(2)*random.IntN(20)) * time.Second)
 			}
 			if seed%2 == 1 && transitionCount < 5 {
 				t.Errorf("the batches have left %d transitions, expected at least 5", transitionCount)
@@ -117,6 +115,28 @@ func TestRandomTransitionsMatchTheIndependentModel(t *testing.T) {
 			h.requireModelAgrees()
 		})
 	}
+}
+
+// The model follows each slot of the backlog, also where a request raises the budget or renews an overdue lease.
+func TestLapsesOfManyLeavesMatchTheIndependentModel(t *testing.T) {
+	t.Parallel()
+	const instanceCount = 400
+	h := newServingHarness(t)
+	p := h.startProcess("h1", "agent")
+	h.accept(p.signTaggedIssues("i", instanceCount, schema.MaxTags)...)
+	for h.countMembers("web-shop") == instanceCount {
+		h.advanceAge(time.Second)
+	}
+	h.accept(p.signTaggedIssues("j", 10, schema.MaxTags)...)
+	h.accept(p.signTaggedIssues("i", 10, schema.MaxTags)...)
+	requireEqual(t, "existence of overdue leases", h.countMembers("web-shop") > 20, true)
+	h.advanceAge(time.Second)
+	for range 4 {
+		h.execute()
+	}
+	requireEqual(t, "members after the backlog", h.countMembers("web-shop"), 20)
+	h.checkInvariants()
+	h.requireModelAgrees()
 }
 
 func TestReturnFromAMarkUsesNoQuota(t *testing.T) {

@@ -53,6 +53,8 @@ type transaction struct {
 	issuance schema.Issuance
 	// work is that of the current request or step of a queue.
 	work endpointWork
+	// addedLeafCount is the net number of leaves that the batch has added to the endpoints.
+	addedLeafCount int
 	// revokedLeaseCost is the part of endpointBudget that the leases of revoked hosts have used.
 	revokedLeaseCost int
 	// revocationRefusals has, by request ID, those that have read the leases of a host. A further copy in the batch gets the same.

@@ -239,7 +239,7 @@ func (l *lease) releaseRegistration(owner *incarnation, stateVersion uint64) (is
 }
 
 // applyLapses deletes the registrations that end before age.
-func (m *incarnationModel) applyLapses(age int64) {
+func (m *nameModel) applyLapses(age int64) {
 	updated := map[*lease]bool{}
 	if age > m.nextLapseAge {
 		m.nextLapseAge = math.MaxInt64
@@ -259,7 +259,9 @@ func (m *incarnationModel) applyLapses(age int64) {
 	cost := 0
 	for l := range updated {
 		l.showRegistration()
-		cost += max(1, l.optionLeafCount/2)
+		if cost++; m.slotStateVersion >= 5 {
+			cost += max(0, l.optionLeafCount/2-1)
+		}
 	}
 	m.lapseBacklog = max(0, m.lapseBacklog+cost-lapseBudget)
 	m.hasHadLapseBacklog = m.hasHadLapseBacklog || m.lapseBacklog > 0

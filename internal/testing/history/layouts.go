@@ -204,11 +204,7 @@ func (m *nameModel) changeLease(l *lease, isBudgeted bool, change func()) (cost 
 
 // findGradualNames runs at the start of the first slot of state version 5.
 func (m *nameModel) findGradualNames() {
-	names := map[string]bool{}
-	for _, leases := range m.leases {
-		maps.Copy(names, listNames(slices.Collect(maps.Values(leases))...))
-	}
-	for name := range names {
+	for name := range m.listAllNames() {
 		counts := m.countStatuses(name, "")
 		counts.finishTransition()
 		m.settleCounts(name, counts)

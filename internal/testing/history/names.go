@@ -17,9 +17,6 @@ import (
 // tombstone that is due. With more, a lapsed lease may remain for an unspecified number of batches.
 const maxExactInstanceCount = 1024
 
-// maxExactOptionLeafCount is the same limit for the leaves of the options in the services with a lapse. The lapses of a slot change each at most four times.
-const maxExactOptionLeafCount = 2048
-
 // instanceRetention is how long the state keeps an instance after its last request, in milliseconds.
 const instanceRetention = 3_600_000
 
@@ -91,10 +88,8 @@ type nameModel struct {
 	grants              map[string]grant
 	tokenGroups         map[publicKey]string
 	// leases holds every instance that the log has named, by service and instance.
-	leases                         map[string]map[string]*lease
-	instanceCount, optionLeafCount int
-	// hasHadLeafBacklog is set once the lapses of a slot may have exceeded its budget of leaves.
-	hasHadLeafBacklog bool
+	leases        map[string]map[string]*lease
+	instanceCount int
 	// gradualNames has the services and aliases with more than maxMovedEndpoints marked endpoints, from state version 5 on.
 	// cachedCounts has those that the requests or the queues of this slot have counted.
 	gradualNames, cachedCounts map[string]*statusCounts
@@ -115,32 +110,7 @@ func newNameModel(g genesis) *nameModel {
 	}
 }
 
-func (m *nameModel) isExact() bool {
-	return m.instanceCount <= maxExactInstanceCount && !m.hasHadLeafBacklog
-}
-
-// noteLapsingLeaves precedes the lapses of a slot with age.
-func (m *nameModel) noteLapsingLeaves(age int64) {
-	if !m.isExact() || m.slotStateVersion < 5 || m.optionLeafCount <= maxExactOptionLeafCount {
-		return
-	}
-	lapsingNames, leafCounts := map[string]bool{}, map[string]int{}
-	for _, leases := range m.leases {
-		for _, l := range leases {
-			isLapsing := l.endAge < age && l.endAge >= m.age || slices.ContainsFunc(l.registrations, func(r *registration) bool { return r.endAge < age })
-			if l.address != "" {
-				leafCounts[l.service] += l.optionLeafCount
-				lapsingNames[l.service] = lapsingNames[l.service] || isLapsing
-			}
-		}
-	}
-	maps.DeleteFunc(leafCounts, func(service string, _ int) bool { return !lapsingNames[service] })
-	total := 0
-	for _, count := range leafCounts {
-		total += count
-	}
-	m.hasHadLeafBacklog = total > maxExactOptionLeafCount
-}
+func (m *nameModel) isExact() bool { return m.instanceCount <= maxExactInstanceCount }
 
 // getLease returns the lease of name at the current age.
 func (m *nameModel) getLease(name instanceName) *lease {
@@ -153,7 +123,7 @@ func (m *nameModel) getLease(name instanceName) *lease {
 		m.leases[name.service][name.instance] = l
 		m.instanceCount++
 	}
-	if l.endAge < m.age {
+	if l.endAge < m.age && (l.holder == nil || !m.followsLapseBudget()) {
 		if m.isExact() {
 			l.endLease()
 		}
@@ -197,6 +167,10 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 	if isRaised {
 		m.findGradualNames()
 	}
+	leafCount := 0
+	if len(m.listDueLeases(s.seal.age)) > 0 {
+		leafCount = m.countEndpointLeaves()
+	}
 	for _, r := range s.requests {
 		author := m.hosts[r.author]
 		if r.tag == tagIssue || r.tag == tagIssueJWT {
@@ -215,8 +189,11 @@ func (m *nameModel) applySlot(s slot, quorum int) (err error) {
 			m.revocationListIndex = s.size - 1
 		}
 	}
-	m.noteLapsingLeaves(s.seal.age)
-	m.applyLapses(s.seal.age)
+	if !m.followsLapseBudget() {
+		m.applyLapses(s.seal.age)
+	} else if s.recovery == nil {
+		m.applyBudgetedLapses(s.seal.age, leafCount)
+	}
 	m.age = s.seal.age
 	m.recountLapsedNames()
 	if s.recovery == nil {
@@ -242,10 +219,7 @@ func (m *nameModel) applyEntry(r *request, author *host, age int64, quorum int) 
 	}
 	l := m.getLease(r.name)
 	m.changeLease(l, false, apply)
-	if count := r.options.countLeaves(); count > l.optionLeafCount {
-		m.optionLeafCount += count - l.optionLeafCount
-		l.optionLeafCount = count
-	}
+	l.optionLeafCount = max(l.optionLeafCount, r.options.countLeaves())
 }
 
 // applyHostRequest applies the effects of r that depend on its author.
