@@ -20,8 +20,9 @@ A list or patch of over 64 KiB is answered with `LongRevocationList`. The host t
 different lists. That is harmless, because [patches are idempotent](revocation-changes.md): the host repeats its first call with the number of the oldest page as its base, and verifies that reply as ever.
 If the list changes meanwhile, the host brings its earlier pages up to date every 5 s, so a download may last longer than the server retains changes.
 
-No page can be verified, so arriving bytes must not stop the hedges: a liar would send a byte a second. The call hedges as before, and each server has its own download. One that has measured a page
+No page can be verified, so arriving bytes must not stop the hedges: a liar would send a byte a second. The call hedges as before, and each server has its own download. One whose pages have stopped growing
 pauses for another that has had a page within 1.5 s, is at least half as fast, and is either ahead and at most a quarter longer, or over a fifth shorter. So a liar has precedence for at most 1.25 times the list's length, at half the speed.
+That [counts all its attempts, and only its recent speed](bugs/roots/liars-hold-crl-download.md).
 
 An interrupted download continues at any server. If that mixture fails, nobody is blamed, and each server continues only its own pages until a list verifies.
 
@@ -39,7 +40,7 @@ two thirds of the link, until a download also paused for a shorter one. With a f
 | At 2 Mbit/s | Before | Now |
 |---|---|---|
 | 2.2 MB, real processes | missing after 200 s and 50 MB | 10 s, 2.5 MB |
-| 16.8 MB, virtual time | refused | 86 s, 17.0 MB, with at most 0.4 s of queue |
+| 16.8 MB, virtual time | refused | 89 s, 18.3 MB, with at most 0.5 s of queue |
 | 2.2 MB, with all connections reset every 4 s | | 13 s |
 
 ### Names

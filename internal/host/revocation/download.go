@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,10 @@ const (
 	maxDurationRatio, maxLengthRatio = 2, 1.25
 	// pauseInterval is the period with which a paused download checks the others.
 	pauseInterval = 100 * time.Millisecond
+	// After maxPause a download measures another page, since a liar's replies may have delayed the last.
+	maxPause = 10 * time.Second
+	// The weight of a page in the speed of its download halves in speedHalfLife, so a liar's burst buys no long silence.
+	speedHalfLife = 500 * time.Millisecond
 )
 
 // A downloadSet holds the downloads of a Tracker.
@@ -33,6 +38,8 @@ type downloadSet struct {
 	running []*download
 	// interrupted holds, by the name of its server, the progress that another download may continue.
 	interrupted map[string]*progress
+	// receivedLengths has, by server, the bytes of all its downloads since a list last verified.
+	receivedLengths map[string]int64
 	// hasEndedMixed is set once a progress of several servers has ended. Until a list verifies, each server then continues only its own.
 	hasEndedMixed bool
 	// lastPageAt is the time of the last page from any server.
@@ -63,9 +70,11 @@ type download struct {
 	// initialList is the host's list at the start of the download, or at its last restart.
 	initialList *List
 	pageLength  protocol.PageLength
-	// measuredLength bytes have arrived in measuredDuration, which excludes the pauses. The last did at lastPageAt.
-	measuredLength               int
-	measuredDuration, lastPageAt time.Duration
+	// measuredLength bytes have arrived in measuredSeconds, which excludes the pauses. Both are weighted by age.
+	measuredLength, measuredSeconds float64
+	// isMeasured is set if the last page, which has arrived at lastPageAt, has not lengthened the next. A shorter one shows only the round trip.
+	isMeasured bool
+	lastPageAt time.Duration
 	// resumedAt is the end of the last page or pause.
 	resumedAt time.Duration
 }
@@ -139,10 +148,11 @@ func (d *download) fetchPage() {
 
 // yieldsTo is false until d has measured a page.
 func (d *download) yieldsTo(other *download) bool {
-	if d.measuredLength == 0 || other.measuredLength == 0 || d.tracker.env.Now()-other.lastPageAt >= hedgeDelay {
+	now := d.tracker.env.Now()
+	if !d.isMeasured || now-d.lastPageAt >= maxPause || other.measuredLength == 0 || now-other.lastPageAt >= hedgeDelay {
 		return false
 	}
-	length, otherLength := float64(d.estimateLength()), float64(other.estimateLength())
+	length, otherLength := d.estimateCost(), other.estimateCost()
 	isShorter := maxLengthRatio*otherLength < length
 	isAhead := other.receivedLength > d.receivedLength && otherLength <= maxLengthRatio*length
 	return (isShorter || isAhead) && other.measureByteDuration() <= maxDurationRatio*d.measureByteDuration()
@@ -150,8 +160,21 @@ func (d *download) yieldsTo(other *download) bool {
 
 func (p *progress) estimateLength() int64 { return max(p.announcedLength, p.receivedLength) }
 
-func (d *download) measureByteDuration() float64 {
-	return d.measuredDuration.Seconds() / float64(d.measuredLength)
+// estimateCost includes the failed downloads of the server, so that a liar gains nothing by starting again.
+func (d *download) estimateCost() float64 {
+	return float64(max(d.estimateLength(), d.tracker.downloads.receivedLengths[d.server.GetName()]))
+}
+
+func (d *download) measureByteDuration() float64 { return d.measuredSeconds / d.measuredLength }
+
+// measurePage takes one of length bytes that has arrived at now.
+func (d *download) measurePage(length int, now time.Duration) {
+	previousLength, weight := d.pageLength.Get(), math.Exp2(-float64(now-d.lastPageAt)/float64(speedHalfLife))
+	d.pageLength.Adapt(length, now-d.resumedAt)
+	d.isMeasured = d.pageLength.Get() <= previousLength
+	d.measuredLength = weight*d.measuredLength + float64(length)
+	d.measuredSeconds = weight*d.measuredSeconds + (now - d.resumedAt).Seconds()
+	d.lastPageAt, d.resumedAt = now, now
 }
 
 func (d *download) handlePage(page *protocol.RevocationPage, err error) {
@@ -160,16 +183,19 @@ func (d *download) handlePage(page *protocol.RevocationPage, err error) {
 		return
 	}
 	now, length := d.tracker.env.Now(), len(page.Removed)+len(page.Added)
+	if length > d.pageLength.Get() { // It would take more of the link than a correct server's.
+		d.fail(fmt.Errorf("page has %d bytes, expected at most %d", length, d.pageLength.Get()))
+		return
+	}
 	base, err := d.assembly.ApplyPage(page, now)
 	if err != nil {
 		d.fail(err)
 		return
 	}
-	d.pageLength.Adapt(length, now-d.resumedAt)
+	d.measurePage(length, now)
 	d.receivedLength += int64(length)
-	d.measuredLength += length
-	d.measuredDuration += now - d.resumedAt
-	d.lastPageAt, d.resumedAt, d.tracker.downloads.lastPageAt = now, now, now
+	d.tracker.downloads.receivedLengths[d.server.GetName()] += int64(length)
+	d.tracker.downloads.lastPageAt = now
 	if base == nil {
 		d.fetchPage()
 		return

@@ -205,3 +205,50 @@ func TestLiarsDelayALongListByABoundedFactor(t *testing.T) {
 		})
 	}
 }
+
+// The liars announce a short list, and send 70% of the true length as fast as the host asks. They then trickle, start again, or both.
+func TestLiarsGainNothingByABurstOrByStartingAgain(t *testing.T) {
+	const fastLinkRate, forgedIndex, entryLength = 100_000_000, 1 << 30, 22
+	cases := map[string]struct {
+		rate, tricklePageCount int
+		ignoresMaxLength       bool
+		timeout                time.Duration
+	}{
+		"start again":            {slowLinkRate, 0, false, 5 * time.Minute},
+		"trickle, start again":   {slowLinkRate, 4, false, 5 * time.Minute},
+		"long pages, trickle":    {slowLinkRate, 1 << 20, true, 5 * time.Minute},
+		"trickle on a fast link": {fastLinkRate, 1 << 20, false, 10 * time.Second},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			f := newLinkFixture(t, c.rate, 600_000)
+			list := f.served.Lists[0]
+			burstLength := int64(len(list) * 7 / 10)
+			f.lie = func(call, reply protocol.Message, send func(protocol.Message)) {
+				var delay time.Duration
+				switch query := call.(type) {
+				case *protocol.GetRevocationList:
+					reply = &protocol.LongRevocationList{Index: 1, Length: 2 * publication.MaxWholeLength}
+					if query.Query.BaseIndex == forgedIndex {
+						reply = &protocol.LongRevocationList{Index: 1, Length: publication.MaxListLength + 1}
+					}
+				case *protocol.GetRevocationPage: // After counts the bytes.
+					length := min(int64(query.MaxLength), burstLength-query.After)
+					if length <= 0 {
+						length, delay = entryLength, time.Second
+					} else if c.ignoresMaxLength {
+						length = min(protocol.MaxPageLength, burstLength-query.After)
+					}
+					page := &protocol.RevocationPage{Index: forgedIndex, Added: list[:length], Last: query.After + length}
+					if page.Last >= burstLength+int64(c.tricklePageCount*entryLength) {
+						page.Last = query.Through
+					}
+					reply = page
+				}
+				f.clock.After(delay, func() { send(reply) })
+			}
+			f.Revocations.Start()
+			f.requireList(t, c.timeout.Seconds()*float64(c.rate)/float64(len(list)))
+		})
+	}
+}

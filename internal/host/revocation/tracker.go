@@ -76,7 +76,7 @@ func (s *snapshot) isConfirming() bool { return !s.wasConfirmed && s.confirmatio
 // New returns a Tracker without a CRL.
 func New(e *env.Env, config Config) *Tracker {
 	t := &Tracker{env: e, config: config, bundleFetches: map[int64]*env.SharedOperation{}}
-	t.downloads.interrupted = map[string]*progress{}
+	t.downloads.interrupted, t.downloads.receivedLengths = map[string]*progress{}, map[string]int64{}
 	t.current.Store(new(snapshot))
 	return t
 }
@@ -112,6 +112,7 @@ func (t *Tracker) setList(list *List) {
 		list = list.withRSALists(held.rsaLists)
 	}
 	clear(t.downloads.interrupted)
+	clear(t.downloads.receivedLengths)
 	t.downloads.hasEndedMixed = false
 	t.editSnapshot(func(next *snapshot) { next.list, next.receivedAt = list, t.env.Now() })
 	t.fetchMissingRSALists()
