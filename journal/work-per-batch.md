@@ -11,7 +11,7 @@ and [a revocation that did so for 4 s](bugs/endpoints/revocation-stalls-writes.m
 | Its 49th member | all its instances, also the withdrawn | its 48 members |
 | The queue of marks and adoptions | 1,792 endpoints of up to 190 leaves each | counts their leaves |
 | Expiry | 2,048 leases of as many leaves | 16,384 leaves, beyond 8 of each lease |
-| The revocation of a host, also when a recovery repeats it | all its leases and leaves | its certificates at once; its leases within a budget |
+| The revocation of a host, also when a recovery repeats it | all its leases and leaves | its certificates at once; its leases within a budget, and within 16 batches |
 | A revocation that is refused for a lease outside the scope | all leases, for each copy that a faulty leader proposes | once in a batch |
 | A change of a group, the revocation of a token | one record; hosts meet it at their next request | the same |
 | Marks | 8,192 incarnations | the same |
@@ -51,6 +51,7 @@ stopped comparing every head once a service with 2,048 leaves of options had a l
 | Step | Work | Why |
 |---|---|---|
 | A revocation | reads each lease, and lists each certificate | The CRL must be complete in that batch. The records expire together, too. |
+| The 16 batches after it | a sixteenth of its leases each | [Its endpoints must leave DNS within 5 s.](bugs/endpoints/revoked-host-stays-in-dns.md) |
 | A batch with a revocation | hashes the CRL | It is one signed structure. |
 | A request that changes a layout | up to 48 endpoints | Many removals in one batch can each do that, in as many services of exactly that size. The bucket bounds repetition. |
 | The first change of a large name's layout | sorts its keys, in memory | The result is kept while the name has a withdrawn endpoint. |

@@ -118,7 +118,7 @@ func (c *invariantChecker) checkHosts() {
 		c.require(int(record.InstanceCount) == leaseCount, "host %s has InstanceCount %d and %d leases", name, record.InstanceCount, leaseCount)
 		c.require(record.LiveCount == liveCounts[name], "host %s has LiveCount %d and %d live incarnations", name, record.LiveCount, liveCounts[name])
 		if record.Revoked {
-			isEndingLeases := c.isStored(kindRevokedHost.nameKey(name), &revokedHost{name})
+			_, isEndingLeases := c.view.records.Get(kindRevokedHost.nameKey(name))
 			c.require((leaseCount == 0 || isEndingLeases) && record.LiveCount == 0, "revoked host %s has a lease or a live incarnation", name)
 			continue
 		}

@@ -120,7 +120,7 @@ func TestRandomTransitionsMatchTheIndependentModel(t *testing.T) {
 // The model follows each slot of the backlog, also where a request raises the budget or renews an overdue lease.
 func TestLapsesOfManyLeavesMatchTheIndependentModel(t *testing.T) {
 	t.Parallel()
-	const instanceCount = 400
+	const instanceCount = 600
 	h := newServingHarness(t)
 	p := h.startProcess("h1", "agent")
 	h.accept(p.signTaggedIssues("i", instanceCount, schema.MaxTags)...)
@@ -194,6 +194,22 @@ func TestRevocationEndsAuthorityAtOnceAndLeasesInSteps(t *testing.T) {
 	h.requireAddresses("web-shop", otherAddress)
 	h.accept(h.sign("h2", makeIssue(held.Name.Instance, "")), h.signEnroll("later", "h1", "next"))
 	h.checkInvariants()
+	h.requireModelAgrees()
+}
+
+func TestRevokedHostsLeaveWithinAFixedNumberOfBatches(t *testing.T) {
+	t.Parallel()
+	h := newServingHarness(t)
+	for _, name := range []string{"h1", "h2"} {
+		h.accept(h.startProcess(name, "agent").signTaggedIssues(name, 500, schema.MaxTags)...)
+	}
+	h.accept(h.signAsAdmins(&schema.RevokeHost{Host: "h1"}), h.signAsAdmins(&schema.RevokeHost{Host: "h2"}))
+	requireEqual(t, "revoked hosts with leases", h.countRecordsOfKinds(kindRevokedHost), 2)
+	h.follower = h.restoreMachine()
+	for range maxRevocationSteps - 1 {
+		h.execute()
+	}
+	requireEqual(t, "endpoints of revoked hosts", h.getView().endpointCount, 0)
 	h.requireModelAgrees()
 }
 

@@ -100,7 +100,7 @@ func (t *transaction) planRevokeHost(request *VerifiedRequest, scope scope, o *s
 		for _, target := range leases {
 			t.revokeCertificates(t.listLeaseCertificates(target))
 		}
-		t.endRevokedLeases(o.Host)
+		t.endRevokedLeases(o.Host, 0)
 	}, refusal
 }
 

@@ -8,21 +8,30 @@ import (
 )
 
 // The revocation of a host retires its key and lists its certificates at once. From state version 5, each batch ends
-// a bounded number of its leases, and a revokedHost record exists until all have ended. See journal/work-per-batch.md.
+// a part of its leases, and a revokedHost record exists until all have ended. See journal/work-per-batch.md.
 
 const (
 	// leaseEndCost is that of an endpoint that the queue of incarnations withdraws.
 	leaseEndCost = 1 + statusChangeCost
+	// After maxRevocationSteps batches a revoked host has no endpoint, whatever the budget. Only operators cause that work.
+	maxRevocationSteps = 16
 	// revokedLeaseDelay is the RetryAfter of a request for the name or an instance of such a host.
 	revokedLeaseDelay = 500 * time.Millisecond
 )
 
-type revokedHost struct{ Name string }
+type revokedHost struct {
+	Name string
+	// MinLeaseCount is the least number of leases that the end of each batch ends.
+	MinLeaseCount uint32
+}
 
-func (r *revokedHost) Wire(c *wire.Codec) { c.String(&r.Name, schema.MaxLabelLength) }
+func (r *revokedHost) Wire(c *wire.Codec) {
+	c.String(&r.Name, schema.MaxLabelLength)
+	wire.Uint32(c, &r.MinLeaseCount)
+}
 
-// endRevokedLeases ends those of the revoked host hostName, in key order, while the batch has budget for them.
-func (t *transaction) endRevokedLeases(hostName string) {
+// endRevokedLeases ends minCount of the revoked host hostName, in key order, and more while the batch has budget for them.
+func (t *transaction) endRevokedLeases(hostName string, minCount int) {
 	keys, isListed := t.indexes.revokedLeases[hostName]
 	if !isListed {
 		keys = t.indexes.listOwned(hostName)
@@ -36,13 +45,17 @@ func (t *transaction) endRevokedLeases(hostName string) {
 		if target.Host != hostName {
 			continue
 		}
-		if t.revokedLeaseCost >= endpointBudget && t.rules.BoundsEndpointWork {
+		if minCount <= 0 && t.revokedLeaseCost >= endpointBudget && t.rules.BoundsEndpointWork {
 			t.indexes.revokedLeases[hostName] = keys
-			t.storeRecord(kindRevokedHost.nameKey(hostName), &revokedHost{hostName})
+			if !t.isEndingLeases(hostName) {
+				leaseCount := t.loadHolder(target).InstanceCount
+				t.storeRecord(kindRevokedHost.nameKey(hostName), &revokedHost{hostName, (leaseCount + maxRevocationSteps - 1) / maxRevocationSteps})
+			}
 			return
 		}
 		t.work = endpointWork{}
 		t.endLease(target)
+		minCount--
 		t.updatedEndpointCount++
 		t.revokedLeaseCost += leaseEndCost + t.countLeafCost()
 	}
@@ -52,18 +65,14 @@ func (t *transaction) endRevokedLeases(hostName string) {
 	}
 }
 
-// continueRevocations spends the budget that the requests of the batch have left, in the order of the records.
+// continueRevocations gives each revoked host a step, in the order of the records.
 func (t *transaction) continueRevocations() {
-	for start := kindRevokedHost.prefix().First(); t.revokedLeaseCost < endpointBudget; {
-		var next *revokedHost
-		for key, value := range t.records.ScanFrom(kindRevokedHost.prefix(), start) {
-			start, next = key, decodeRecord[revokedHost](value)
-			break
-		}
-		if next == nil {
-			return
-		}
-		t.endRevokedLeases(next.Name)
+	var hosts []*revokedHost
+	for _, value := range t.records.Scan(kindRevokedHost.prefix()) {
+		hosts = append(hosts, decodeRecord[revokedHost](value))
+	}
+	for _, revoked := range hosts {
+		t.endRevokedLeases(revoked.Name, int(revoked.MinLeaseCount))
 	}
 }
 

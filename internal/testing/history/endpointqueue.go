@@ -87,25 +87,26 @@ func (l *lease) hasEndpointUnder(name string) bool {
 	return l.address != "" && l.holder != nil && (!isAlias || slices.Contains(l.aliases, alias))
 }
 
-// endRevokedLeases ends those of revoked, which may be nil, while the slot has budget for them.
-func (m *nameModel) endRevokedLeases(revoked *host) {
+// maxRevocationSteps is the number of slots after which a revoked host has no lease.
+const maxRevocationSteps = 16
+
+// endRevokedLeases ends minCount of revoked, which may be nil, and more while the slot has budget for them.
+func (m *nameModel) endRevokedLeases(revoked *host, minCount int) {
 	leases := m.listLeases(revoked)
 	slices.SortFunc(leases, func(a, b *lease) int { return cmp.Compare(a.keyOrder, b.keyOrder) })
-	delete(m.revokedHosts, revoked)
-	for _, l := range leases {
-		if m.slotStateVersion >= 5 && m.revokedLeaseCost >= endpointBudget {
-			m.revokedHosts[revoked] = true
+	for endedCount, l := range leases {
+		if m.slotStateVersion >= 5 && endedCount >= minCount && m.revokedLeaseCost >= endpointBudget {
+			m.revokedHosts[revoked] = cmp.Or(m.revokedHosts[revoked], (len(leases)-endedCount+maxRevocationSteps-1)/maxRevocationSteps)
 			return
 		}
 		m.revokedLeaseCost += 1 + statusChangeCost + m.changeLease(l, m.slotStateVersion >= 5, l.endLease)
 		m.updateCount++
 	}
+	delete(m.revokedHosts, revoked)
 }
 
 func (m *nameModel) continueRevocations() {
 	for _, revoked := range slices.SortedFunc(maps.Keys(m.revokedHosts), func(a, b *host) int { return cmp.Compare(computeKeyOrder(a.name), computeKeyOrder(b.name)) }) {
-		if m.revokedLeaseCost < endpointBudget {
-			m.endRevokedLeases(revoked)
-		}
+		m.endRevokedLeases(revoked, m.revokedHosts[revoked])
 	}
 }

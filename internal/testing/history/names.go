@@ -93,8 +93,8 @@ type nameModel struct {
 	// gradualNames has the services and aliases with more than maxMovedEndpoints marked endpoints, from state version 5 on.
 	// cachedCounts has those that the requests or the queues of this slot have counted.
 	gradualNames, cachedCounts map[string]*statusCounts
-	// revokedHosts has those that may still have leases. revokedLeaseCost is what the slot has spent on them.
-	revokedHosts     map[*host]bool
+	// revokedHosts has, for those that may still have leases, the least number that a slot ends. revokedLeaseCost is what the slot has spent on them.
+	revokedHosts     map[*host]int
 	revokedLeaseCost int
 }
 
@@ -102,7 +102,7 @@ func newNameModel(g genesis) *nameModel {
 	return &nameModel{
 		parameters: g.parameters, domain: g.domain, hosts: map[publicKey]*host{}, hostsByName: map[string]*host{}, grants: map[string]grant{},
 		tokenGroups: map[publicKey]string{}, leases: map[string]map[string]*lease{},
-		gradualNames: map[string]*statusCounts{}, cachedCounts: map[string]*statusCounts{}, revokedHosts: map[*host]bool{},
+		gradualNames: map[string]*statusCounts{}, cachedCounts: map[string]*statusCounts{}, revokedHosts: map[*host]int{},
 		incarnationModel: incarnationModel{
 			incarnationsByID: map[int64]*incarnation{}, incarnationsByIndex: map[uint64]*incarnation{}, openBlocks: map[string][]uint64{},
 			queue: map[*incarnation]queuedUpdate{},
@@ -307,7 +307,7 @@ func (m *nameModel) applyRequest(r *request, age int64, quorum int) {
 	case tagRevokeHost, tagRevokeHostAndTokens:
 		revoked := m.hostsByName[r.subject]
 		maps.DeleteFunc(m.hosts, func(_ publicKey, h *host) bool { return h == revoked })
-		m.endRevokedLeases(revoked)
+		m.endRevokedLeases(revoked, 0)
 		for _, ended := range m.incarnationsByIndex {
 			if ended.host == revoked {
 				ended.isDown, m.queue[ended] = true, queuedUpdate{position: r.index}

@@ -8,7 +8,7 @@ Fixed in state version 5, except for the listing of its certificates. An indepen
 
 **Fix.** The batch retires the key and lists every certificate, and [ends leases within a budget](../../work-per-batch.md). The next batches end the rest.
 
-**Cost.** Endpoints beyond the first 1,792 stay in DNS for those batches, with revoked certificates. The host's name and its remaining instances are refused meanwhile, with a code that clients retry.
+**Cost.** Endpoints beyond the first 1,792 stay in DNS for up to 16 batches, with revoked certificates. The host's name and its remaining instances are refused meanwhile, with a code that clients retry.
 A move would free such an instance at once, but it charges the new holder and revokes the certificates of earlier holders.
 
 **Tests.** `TestRevocationEndsAuthorityAtOnceAndLeasesInSteps`, `TestRepeatedRevocationEndsItsLeasesAfterTheRecovery` and `TestNoBatchHasWorkInProportionToTheFleet` in `internal/state`.
