@@ -20,6 +20,9 @@ To clients, a read-only replica is one without a quorum. It answers every call t
 keep their timers. It refuses a sync with a nonce at once, so that the resolver moves on. It calls no unknown key unauthorized, since its state may be old, and it delays its CRL for 2 s
 so that a healthy replica answers first.
 
+It hears no peer, so it learns of an admin recovery by the survey [below](#pruning). It then starts again on an overlay with that chain, and does in memory what any replica does
+with the link. Nothing of that is durable, and a start with space gets the link from its peers.
+
 ## Pruning
 
 | Option | Result |

@@ -38,10 +38,23 @@ func (e pruneDueError) Error() string {
 	return fmt.Sprintf("the members have pruned the entries before index %d", e.size)
 }
 
+// A missedRecoveryError stops a read-only replica, so that the next start applies the recoveries of chain in memory.
+type missedRecoveryError struct {
+	chain *verify.Chain
+	// cause is the lack of space.
+	cause error
+}
+
+func (e missedRecoveryError) Error() string {
+	return fmt.Sprintf("an admin recovery has started generation %d", e.chain.Generation())
+}
+
 // A fullDisk is what one node of a process leaves to the next about a lack of space.
 type fullDisk struct {
 	// startErr, unless nil, is the node.Config.ReadOnlyCause of the next node.
 	startErr error
+	// missedChain is that of the last missedRecoveryError, or nil.
+	missedChain *verify.Chain
 	// prunedSize is that of the last pruneDueError, which is not repeated.
 	prunedSize int64
 	// isPruneDue is set until the data directory records that pruning.
@@ -50,6 +63,9 @@ type fullDisk struct {
 
 // observeStop takes the error with which a node has stopped, and reports whether it asks for a restart because of the space.
 func (f *fullDisk) observeStop(err error) bool {
+	if missed, isMissed := errors.AsType[missedRecoveryError](err); isMissed {
+		f.missedChain, err = missed.chain, fullStartError{missed.cause}
+	}
 	fullStart, isFullStart := errors.AsType[fullStartError](err)
 	// A node that has written, or another volume, may need the snapshots that were to be removed.
 	f.isPruneDue = f.isPruneDue && (isFullStart || f.startErr != nil && errors.Is(err, errSpaceFreed))
@@ -76,7 +92,7 @@ func (f *fullDisk) pruneIfDue(data disk.FS, logger *slog.Logger) error {
 }
 
 // handleFailure ends the process, unless only a lack of space has stopped the node. It then serves reads, until both
-// directories accept writes or it has something to prune.
+// directories accept writes, or it has something to prune or a recovery to apply.
 func (p *process) handleFailure(err error, keys, data disk.FS) {
 	switch {
 	case !disk.IsFull(err):
@@ -87,7 +103,7 @@ func (p *process) handleFailure(err error, keys, data disk.FS) {
 		p.logger.Error("serving only reads until the disk has free space", "error", err)
 		chain := p.node.Chain()
 		p.background.Go(func() { p.stop(waitForSpace(p.ctx, keys, data)) })
-		p.background.Go(func() { p.stop(p.waitForPruning(chain)) })
+		p.background.Go(func() { p.stop(p.watchMembers(chain, err)) })
 	}
 }
 
@@ -105,9 +121,9 @@ func waitForSpace(ctx context.Context, keys, data disk.FS) error {
 	}
 }
 
-// waitForPruning returns a pruneDueError once a correct member has pruned the entries before a snapshot of this
-// replica, or nil once the replica stops. ownChain is that of the node.
-func (p *process) waitForPruning(ownChain *verify.Chain) error {
+// watchMembers returns a missedRecoveryError once the members have a later generation, a pruneDueError once a correct one has pruned
+// the entries before a snapshot of this replica, or nil once the replica stops. ownChain is that of the node, which cause has stopped.
+func (p *process) watchMembers(ownChain *verify.Chain, cause error) error {
 	survey := pruneSurvey{dialer: p.network.dialer, ownChain: ownChain, chain: ownChain}
 	var checkedIndex int64
 	for {
@@ -117,6 +133,9 @@ func (p *process) waitForPruning(ownChain *verify.Chain) error {
 		case <-time.After(pruneCheckInterval):
 		}
 		firstIndex := survey.fetchCommonFirstIndex(p.ctx)
+		if survey.chain.Generation() > ownChain.Generation() {
+			return missedRecoveryError{survey.chain, cause}
+		}
 		if firstIndex <= checkedIndex {
 			continue
 		}

@@ -131,7 +131,7 @@ func runProcess(
 		Name: settings.Name, Genesis: &genesis.Genesis, KeyDirectory: keys, DataDirectory: data, PeerHints: settings.PeerHints,
 		Scheduler: p.loop, Network: p.network, Random: rand.Reader, Logger: logger, OnFailure: func(err error) { p.handleFailure(err, keys, data) },
 		CoreCount: runtime.GOMAXPROCS(0), CountRecoveryConnections: p.network.countRecoveryConnections, GetDataDirectoryFault: directory.getFault,
-		ReadOnlyCause: full.startErr,
+		ReadOnlyCause: full.startErr, MissedChain: full.missedChain,
 	})
 	if disk.IsFull(err) && full.startErr == nil {
 		return fullStartError{err}

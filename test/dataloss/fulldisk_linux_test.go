@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lomafreight/septet/client"
+	"github.com/lomafreight/septet/internal/cli/devcluster"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/test/harness"
@@ -108,6 +109,38 @@ func TestFullDisksServeEveryReadThatNeedsNoQuorum(t *testing.T) {
 	}
 	cluster.EndOutage(scenario.AllReplicas...)
 	cluster.Verify()
+}
+
+// The other members restore a mirror, and give up the entries that only the read-only replica holds.
+func TestReadOnlyReplicaStopsServingADroppedBranch(t *testing.T) {
+	const fullNumber = 7
+	t.Parallel()
+	cluster, mirrorPath := harness.StartCluster(t, devcluster.Options{}), t.TempDir()
+	cluster.RunSeptet("log", "mirror", mirrorPath, "--log", cluster.LogURL(1)).Expect(0)
+	cluster.IssueCertificate("billing", "lost")
+	waitForOutput(t, cluster, "verified", "audit", "--once", "--dir", t.TempDir(), "--log", cluster.LogURL(fullNumber))
+	process := cluster.Replica(fullNumber)
+	harness.Check(t, unix.Prlimit(process.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Max: unix.RLIM_INFINITY}, nil))
+	cluster.IssueCertificate("billing", "unwritten")
+	waitForOutput(t, cluster, "read-only", "status")
+
+	restoreReplicas(t, cluster, mirrorPath, scenario.ListOthers(fullNumber)...)
+	cluster.RunSeptet("recover", "--accept-loss", "--abandon", "r7", timeoutFlag).Expect(0, "LOSE the entries")
+	harness.WaitUntil(t, "the read-only replica exits", func() error {
+		if process.Running() {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+
+	// The limit has also cut off its last log line. A start with space finds the same entries.
+	cluster.StartReplicas(fullNumber)
+	harness.WaitUntil(t, "the replica names the dropped entries", func() error {
+		if line := cluster.Replica(fullNumber).ReadLogTail(1); !strings.Contains(line, "it holds the dropped entries") {
+			return fmt.Errorf("its last line is %q", line)
+		}
+		return nil
+	})
 }
 
 func TestReadOnlyReplicaPrunesWhatTheMembersHavePruned(t *testing.T) {

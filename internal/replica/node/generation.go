@@ -24,6 +24,9 @@ func (n *Node) adoptStoredChain(stored *ledger.Stored, votes *ordering.StoredVot
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		n.ledger.ReportDamage("chain in the key directory", err)
 	}
+	if missed := n.config.MissedChain; n.config.ReadOnlyCause != nil && missed != nil && missed.Generation() > chain.Generation() {
+		chain = missed
+	}
 	n.isKeyChainStale = chain.Epoch() > 0 && (keyChain == nil || keyChain.Epoch() != chain.Epoch() || keyChain.Generation() != chain.Generation())
 	log := recovery.StoredLog{Size: n.ledger.Log.Size(), Generation: recovery.ReadLogGeneration(n.ledger, stored), Chain: stored.Chain}
 	if chain == stored.Chain {

@@ -62,6 +62,8 @@ type Config struct {
 	// ReadOnlyCause, unless nil, is a lack of space that has failed an earlier start. Open and Start then change neither
 	// directory, and the Node fails with it at the end of Start.
 	ReadOnlyCause error
+	// MissedChain, unless nil, is a verified chain that an earlier Node could not store. It applies only with a ReadOnlyCause.
+	MissedChain *verify.Chain
 	// PeerHints maps member names to untrusted addresses.
 	PeerHints map[string]string
 
