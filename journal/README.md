@@ -87,6 +87,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Revoking a certificate blocks its instance](certificate-revocation-blocks-renewal.md)
 - [The name trie announces the latest CRL](current-revocation-list.md)
 - [Bounding and serving large CRLs](large-revocation-lists.md)
+- [Long replies move in pages](paged-transfers.md)
 - [CRLs are kept, sent and held as encoded entries](revocation-changes.md)
 - [Replacing the root instead of listing a long loss](root-replacement.md)
 - [The RSA issuer](rsa-issuer.md)
@@ -111,6 +112,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [The cost of all that follows the ordered batch](execution-cost.md)
 - [What a certificate of a sparse host costs](sparse-host-cost.md)
 - [The state that churn leaves](churn-state.md)
+- [A batch's work follows its requests, and not the fleet](work-per-batch.md)
 - [When a client sends a request to a second replica](client-hedging.md)
 - [One calling policy, with one budget](calling-policy.md)
 - [Only the replica admits a hedge](hedge-admission.md)
@@ -121,6 +123,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [Client connections: framed TLS, and what each one costs](transport-client-connections.md)
 - [Checking a head once](verify-head-cache.md)
 - [A table of named rules for each state version](rules-table.md)
+- [Removing the code for programs of state version 3](removing-state-version-3.md)
 - [Refusing earlier programs](refusing-earlier-programs.md)
 - [An instance moves once its holder is down](instance-moves.md)
 - [Namespaces](namespaces.md)
@@ -168,6 +171,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [The log's files](log-store-layout.md)
 - [The compression level of entry bundles](log-compression-level.md)
 - [Repairing a snapshot that no peer has](snapshot-repair.md)
+- [A replica on a full disk](full-disk.md)
 - [How stored tiles are verified, and what a proof costs](log-tile-verification.md)
 - [What an auditor may conclude from untrusted heads](audit-heads-and-evidence.md)
 - [When an audit or a mirror is complete](audit-completeness.md)
@@ -241,6 +245,7 @@ choice. Entries record what was true when they were written. Current figures are
 - [A host's signed group travels together](signed-groups.md)
 - [What a cold restart costs beyond its certificates](cold-restart-work.md)
 - [The speed changes at full size](speed-at-full-size.md)
+- [The limits at full size](limits-at-full-size.md)
 - [A run of requests is one frame](request-runs.md)
 - [A host's backlog shares signatures](shared-signatures.md)
 - [A burst in about six seconds](burst-roofline.md)

@@ -38,6 +38,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A signed loss deleted entries after their volumes had returned](recovery/known-k9-loss-after-volumes-return.md)
 - [A liar replayed a receipt or a CRL of a dropped branch](recovery/liar-replays-dropped-receipt.md)
 - [Two liars chose the kept tree, or hid a gap in it](recovery/liars-choose-the-kept-tree.md)
+- [A start no longer corrected a flipped bit in the key directory's record](recovery/long-record-keeps-flipped-bit.md)
 - [`cert issue` succeeded with a certificate that a recovery had revoked](recovery/loss-issue-returns-revoked.md)
 - [A loss left the company's CA above a retired RSA root](recovery/loss-keeps-parent-of-retired-rsa-root.md)
 - [After a loss of unknown size, agents kept the replaced root and the auditor reported a fork](recovery/loss-of-unknown-size-reuses-indexes.md)
@@ -47,6 +48,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A lost certificate became valid again if the lost entries had raised the lifetime](recovery/loss-raised-lifetime-outlasts-revocation.md)
 - [A replaced recovery revoked certificates that were never lost](recovery/loss-replaced-recovery-revokes-kept.md)
 - [A signed loss undid the revocations that it lost](recovery/loss-undoes-revocations.md)
+- [A signed loss undid all but the latest 500 revocations](recovery/loss-undoes-the-oldest-revocations.md)
 - [A recovery said that it kept every entry, while liars withheld most](recovery/lossless-plan-keeps-withheld-gap.md)
 - [A long loss leaves certificates valid](recovery/lost-certificates-stay-valid.md)
 - [An addition that committed as a recovery completed reused a member ID](recovery/marks-early-addition-reuses-member-id.md)
@@ -63,6 +65,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The planner took a forged list of members that its quorum did not need](recovery/planner-takes-a-forged-member-list.md)
 - [A power loss hid the end of a dropped branch](recovery/power-loss-understates-lost-size.md)
 - [A promise of other members could conflict with a later control record](recovery/promised-members-conflict-with-a-later-record.md)
+- [Under state version 4, the control record of a loss could add a CA](recovery/record-of-version-4-adds-a-ca.md)
 - [`recover` advised flags that could not help](recovery/recover-advises-futile-flags.md)
 - [`recover` reads a receipt from a pipe twice](recovery/recover-reads-piped-receipt-twice.md)
 - [A recovery waits for a clock offset that has been corrected](recovery/recover-waits-for-corrected-clock.md)
@@ -119,6 +122,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A second restore lost the record that lets hosts drop an epoch link](recovery/skips-second-restore-disconnects-hosts.md)
 - [A recovery dropped entries that a restored replica held](recovery/third-recovery-drops-held-entries.md)
 - [`log restore` copied a mirror's expired entries, so an old mirror did not fit on a replica's disk](recovery/tools5-restore-exceeds-volume.md)
+- [A control change that was decided and not committed blocked a recovery](recovery/uncommitted-control-change-blocks-recovery.md)
 
 ## Agent and credential files
 
@@ -299,6 +303,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Commands and status
 
+- [`audit --once` refused the directory of a running auditor](commands/audit-once-refuses-running-auditor.md)
 - [Some commands exited with 0 although their output was not written](commands/cli-unwritten-output-exits-with-zero.md)
 - [A command exited before a slow write of its state file had ended](commands/command-exits-before-state-file.md)
 - [`rsa certify` accepted chains under which OpenSSL rejected the leaves](commands/company-ca-constraints.md)
@@ -329,7 +334,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [One signal to the process group reached the command twice](commands/reports-run-group-signal-doubled.md)
 - [As process 1, `septet run` left orphans as zombies](commands/reports-run-pid1-zombies.md)
 - [A command that changed its user outlived a killed `septet run`](commands/reports-run-setuid-command-survives.md)
-- [`septet run` resets ignored signals, and dies of SIGRTMIN (open)](commands/reports-run-signals-that-go-hides.md)
+- [`septet run` reset ignored signals, and died of SIGRTMIN](commands/reports-run-signals-that-go-hides.md)
 - [`septet run` passed on only eight signals](commands/run-drops-signals.md)
 - [Each `septet run` left a zombie in a container](commands/run-leaves-zombie-shells.md)
 - [The lost-datacenter runbook made a configuration invalid](commands/runbook-repeats-a-key.md)
@@ -338,6 +343,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Searches hid a gap in the log, and the entries of an alias](commands/searches-hide-gaps-and-aliases.md)
 - [Searches omitted instances, a host's requests and the admins](commands/searches-omit-rows.md)
 - [Passwords survived the masking of URLs](commands/secrets-outside-well-formed-urls.md)
+- [Five small faults of the operator's tools](commands/small-faults-of-the-operator-tools.md)
 - [`status` took an old head as proof of a quorum](commands/status-old-head-as-growth.md)
 - [Status said NO QUORUM under one-way cuts while writes worked](commands/status-under-one-way-cuts.md)
 - [`status` said that writes were refused while they committed](commands/status-unreachable-members-as-refused-writes.md)
@@ -351,9 +357,11 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A refused admin command exited with 4 while only control operations executed](consensus/cancellation-waits-for-service.md)
 - [Backups replaced a correct leader whose clock was a little behind](consensus/clocks-correct-leader-replaced.md)
 - [Writes stopped after unequal clocks stepped back](consensus/clocks-step-back-stops-writes.md)
+- [A correct successor was deposed](consensus/correct-successor-deposed.md)
 - [The limit on costly refusals changed execution without a state version](consensus/costly-limit-without-state-version.md)
 - [Repeated calls for one request stopped the event loop, and hid or refused other callers](consensus/duplicate-calls.md)
 - [A removed operator's token could still add entries](consensus/ended-token-logs-cancellations.md)
+- [An enrolment storm deposed correct leaders](consensus/enrolment-deposes-leaders.md)
 - [A `max_clock_skew` below the real skew prevented its own reversal](consensus/k4-clock-skew-blocks-its-reversal.md)
 - [A replica behind a gap verified every proposal again and again](consensus/lagging-replica-verifies-without-bound.md)
 - [A leader had valid requests refused by the order of its batches, and was not replaced](consensus/leader-arranges-refusals.md)
@@ -369,7 +377,11 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A new leader proposed a carried-over request again](consensus/new-leader-repeats-request.md)
 - [A request that was rejected at admission committed later](consensus/ordering-admission-refusal-commits.md)
 - [A rejected request committed later, with only correct replicas](consensus/ordering-rejected-request-commits.md)
+- [A liar could get a correct peer throttled](consensus/peer-charged-for-its-bundle.md)
+- [A quorum that needed a lagging member replaced leaders and fetched slowly](consensus/quorum-waits-for-a-lagging-member.md)
 - [A request that a batch's limit had refused waited 10 s under the next leader](consensus/request-untimed-after-batch-limit.md)
+- [A member that resumed complained about a correct leader](consensus/resumed-member-complains.md)
+- [Two liars extended every deadline by starving two members](consensus/starved-members-extend-deadlines.md)
 - [Two faulty members ended a correct leader's view](consensus/two-members-end-view.md)
 
 ## Endpoints and heartbeats
@@ -378,6 +390,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [With asymmetric routes, a replica's UDP answers were lost](endpoints/asymmetric-route-drops-datagrams.md)
 - [`septet run` replaced an endpoint that had just been registered](endpoints/claim-replaces-a-recent-endpoint.md)
 - [Closing a client could log that its endpoints cannot be restored](endpoints/close-warns-about-down-mark.md)
+- [`Submit` of an old request undoes a newer confirmed call](endpoints/core7-submit-undoes-newer-call.md)
 - [A program's Deregister succeeds and removes nothing](endpoints/deregister-keeps-a-commands-endpoint.md)
 - [A host whose mark was cleared warned that its endpoints cannot be restored](endpoints/down-mark-false-warning.md)
 - [After a fallback at the sender limit, `Submit` missed the call's entry](endpoints/fallback-hides-first-request.md)
@@ -385,6 +398,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Dead hosts stayed in DNS if few hosts were alive](endpoints/few-live-hosts-keep-the-dead.md)
 - [An agent's start removed an endpoint that a command had registered](endpoints/followup-agent-start-releases-command-endpoint.md)
 - [`Deregister` directly after `NewIdentity` left the endpoint](endpoints/followup-deregister-keeps-endpoint.md)
+- [One registration in a large tagged service stalls every write](endpoints/followup-layout-change-stalls-cluster.md)
 - [After the lifetime was lowered, a restored endpoint lapsed once per lifetime](endpoints/followup-lowered-lifetime-lapses.md)
 - [Under overload, a removal was dropped if its client closed](endpoints/followup-overload-drops-removal.md)
 - [A call that timed out cancelled a pending `SetAddress`](endpoints/followup-unknown-call-cancels-setaddress.md)
@@ -403,15 +417,18 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An agent needed up to 4 s to notice the end of packet loss](endpoints/hosts-slow-return-after-cut.md)
 - [Deleted pods kept resolving while the controller's API server had no etcd](endpoints/kubernetes-api-server-without-etcd.md)
 - [An etcd compaction during a list withdrew all but 500 pods](endpoints/kubernetes-compaction-during-a-list.md)
+- [After a restore of etcd, the controllers missed every change](endpoints/kubernetes-etcd-restore.md)
 - [A pod that was deleted while a leader started stayed in lookups](endpoints/kubernetes-pod-deleted-during-a-failover.md)
 - [An ended pod stayed in lookups for over a minute after an outage of the API server](endpoints/kubernetes-removal-after-an-outage.md)
 - [A Service omitted ready pods](endpoints/kubernetes-service-omits-pods.md)
 - [Losing a machine with the leader and an API server withdrew every pod](endpoints/kubernetes-silent-api-server.md)
+- [A Service that selected static pods had no endpoints and no event](endpoints/kubernetes-static-pod-dropped-silently.md)
 - [A new Kubernetes leader withdrew ready pods, and registered an unready one](endpoints/kubernetes-successor-with-outdated-watch.md)
 - [Overloaded members marked live hosts after a restart](endpoints/late-members-mark-live-hosts.md)
 - [Liars delay a mark with an expiring vote or a replayed nonce](endpoints/liars-spoil-polls.md)
 - [`septet run` replaced an endpoint that preceded its first entry](endpoints/listed-claim-replaces-endpoint.md)
 - [A call with an unknown outcome cancelled the repair of a lost release](endpoints/listed-unknown-call-keeps-lost-release.md)
+- [One page of a listing could take 4 MB](endpoints/listing-page-exceeds-slow-link.md)
 - [One leader kept a dead host in its service by stopping the log's age](endpoints/logtime-dead-host-stays.md)
 - [An instance moves on a mark that does not concern the request](endpoints/move-on-an-unrelated-mark.md)
 - [After a new join, the agent applied the endpoint of a refused service](endpoints/moves-rejoin-applies-refused-endpoint.md)
@@ -420,7 +437,10 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Replicas refused the heartbeats of live hosts, and then marked them down](endpoints/refused-heartbeats-mark-live-hosts.md)
 - [After a new join, an unchanged setting made the agent register a former address](endpoints/rejoin-registers-former-address.md)
 - [After a new join, two refused instances with one directory got their new endpoints](endpoints/rejoin-shared-directory-gets-endpoints.md)
+- [A host that returns from a mark is refused every operation for minutes](endpoints/relays-return-exhausts-rate.md)
 - [One host stalls execution with removals that remove nothing](endpoints/removals-read-every-registration.md)
+- [The revocation of a large host stalls every write](endpoints/revocation-stalls-writes.md)
+- [A revoked host with many leaves stayed in DNS for more than 5 s](endpoints/revoked-host-stays-in-dns.md)
 - [A member counted invalid heartbeats after its key rotation](endpoints/rotation-accepts-invalid-heartbeats.md)
 - [At the sender limit, one silent replica failed `Register` and `Issue`](endpoints/sender-limit-fails-direct-call.md)
 - [At the sender limit, one silent replica fails a call with a short timeout](endpoints/sender-limit-fails-short-call.md)
@@ -497,6 +517,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A backlog behind correct relays fed itself](names/backlog-feeds-itself.md)
 - [A burst from 40,000 hosts got lookups refused](names/burst-refuses-lookups.md)
 - [One faulty replica made a relay hold gigabytes of unverified replies](names/byzantine-future-epoch-exhausts-relay.md)
+- [A resolver with a long cache never synced again after a pause](names/cache-exceeds-reply-limit.md)
 - [A lying replica could fill a relay's memory with false versions](names/cancelling-steps-fill-a-relay.md)
 - [A delta made a resolver panic](names/delta-reads-a-pruned-node.md)
 - [One liar kept a mirror filling without end](names/fill-under-an-old-head.md)
@@ -511,6 +532,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A stale lookup failed if the only replica was behind](names/hosts-stale-name-from-lagging-replica.md)
 - [A restarted agent got no stale name from a replica of an earlier epoch](names/hosts-stale-restart-with-earlier-epoch.md)
 - [Lying relays could keep a host on an old CRL without end](names/invalid-patches-reset-the-stall.md)
+- [Labels counted as cached endpoints](names/labels-evict-cached-names.md)
+- [One oversized name made a resolver refuse all others](names/large-name-refuses-all-names.md)
 - [A commit delay of over a second refused every lookup](names/late-commits-refuse-lookups.md)
 - [Under load a liar held its hosts' lookups and requests](names/liar-holds-hosts-under-load.md)
 - [A lying replica could lengthen every round of a relay to 0.7 s](names/liar-lengthens-relay-rounds.md)
@@ -519,6 +542,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A program at the limit of watches learned of a revocation a minute late](names/library-watch-limit-delays-revocation.md)
 - [A program at the limit of watches did not clear its down mark](names/library-watch-limit-keeps-down-mark.md)
 - [The fallback's names made a host with a slow link stale again](names/marks-inherited-names-stall-slow-link.md)
+- [A mirror never filled over a slow link](names/mirror-never-fills-on-slow-link.md)
 - [A cached name was refused once a lagging replica had served another](names/names-cached-withdrawn-name-refused.md)
 - [A cloned host replaces the original's endpoint](names/names-cloned-host.md)
 - [Five kinds of DNS query got a wrong response code](names/names-dns-wrong-rcodes.md)
@@ -539,6 +563,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An SRV target in the stale zone exceeded 255 bytes](names/names-stale-srv-too-long.md)
 - [A lookup of two absent records never ended](names/names-two-step-lookup-livelock.md)
 - [A restart lost a pending withdrawal](names/names-withdrawal-forgotten.md)
+- [A host stayed with a relay that dropped its heartbeats](names/pending-sync-ends-a-demotion.md)
+- [The loss of a region saturates the relays of the others (open)](names/region-loss-saturates-relays.md)
 - [A relay gave a host one share for each key that it had just retired](names/relay-admits-retired-keys.md)
 - [Any key could make a relay back off from all replicas](names/relay-charges-replicas-for-a-hosts-call.md)
 - [A relay's state file and a replica's pid file were written only once](names/relay-state-file-not-restored.md)
@@ -546,6 +572,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A mirror that reached only relays never refilled](names/relays-mirror-cannot-refill-from-relays.md)
 - [Faulty relays extended an outage of lookups](names/relays-outage-extended-by-relays.md)
 - [Without UDP, a pause of 15 s marked live hosts](names/relays-pause-marks-without-udp.md)
+- [Without a quorum, a host with relays got no stale answers](names/relays-prevent-stale-reads.md)
 - [Silent relays kept a resolver from the replicas after an outage](names/relays-prolong-an-outage.md)
 - [Slow relays made agents refuse first lookups](names/relays-slow-relays-refuse-first-lookups.md)
 - [A resolver that had left its relays refused lookups although they worked again](names/resolver-stays-with-failing-replicas.md)
@@ -584,6 +611,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 ## Roots, shares and CRLs
 
 - [Open: one absent member blocks the first boot, a resharing and a root rotation](roots/absent-member-blocks-ceremonies.md)
+- [A backfilling replica tried to sign the CRL at every commit](roots/backfill-repeats-crl-signature.md)
 - [A liar could deliver a CRL or a certificate that OpenSSL cannot read](roots/bytes-after-the-signature.md)
 - [A replica's distribution point served a replaced CRL, or none for 30 s](roots/distribution-point-serves-replaced-crl.md)
 - [Workloads trusted the company's CA above an RSA root](roots/grants-company-crl-extends-rsa-trust.md)
@@ -592,6 +620,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [One host keeps a new root pending](roots/host-postpones-a-root.md)
 - [A CRL expired before the certificate that came with it was renewed](roots/known-crl-expires-between-renewals.md)
 - [A member that rotated its key while behind lost its share of an RSA root](roots/lagging-rotation-loses-rsa-share.md)
+- [Two liars held the download of a long CRL without a bound](roots/liars-hold-crl-download.md)
 - [`septet crl` needed a key](roots/operator-crl-needs-key.md)
 - [An older CRL of an extra root replaced a newer one](roots/reports-extra-root-crl-rollback.md)
 - [A restarted replica served a CRL that lacked a revocation](roots/restarted-replica-serves-old-crl.md)
@@ -614,9 +643,12 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The agent reported an outdated RSA CRL as current](roots/rsa-outdated-list-reported-current.md)
 - [An unenrolled key could fill the RSA backlog with replays](roots/rsa-replays-fill-the-backlog.md)
 - [Calls for a root that cannot sign blocked the CRL of another](roots/rsa-waiters-block-cached-signature.md)
+- [A serial number left the CRL before a list had carried it past its expiry](roots/serial-leaves-crl-early.md)
+- [A stream of revocations could keep hosts from the CRL of an RSA root](roots/served-list-gets-no-rsa-signature.md)
 - [Retired host keys and replayed tickets got shares of a replica](roots/shares-of-retired-keys.md)
 - [A lying backup made a correct leader add about 400 seals a second](roots/signing-backup-adds-seals.md)
 - [A committed certificate request got "no quorum" once its root was retired](roots/signing-resubmit-retired-root.md)
+- [A long CRL never crossed a slow link, and one above 16 MiB no link](roots/slow-link-never-gets-crl.md)
 - [Calls for the next CRL could block the loop of a relay or a replica](roots/waiting-calls-block-the-loop.md)
 
 ## Storage
@@ -635,8 +667,12 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The scrub read the page cache instead of the device](storage/core-scrub-reads-page-cache.md)
 - [An unreadable WAL, journal, checkpoint or genesis hash stopped every start](storage/core-unreadable-file-blocks-start.md)
 - [Damage to the last block of the WAL silently dropped votes](storage/core-wal-tail-damage.md)
+- [A shorter retention did not free a replica whose disk was full](storage/core5-full-replica-never-prunes.md)
+- [Audits and mirrors failed on a cluster of more than 48 epochs](storage/core7-chain-ends-after-48-epochs.md)
 - [An idle replica kept a damaged `served-head`](storage/damaged-served-head-kept.md)
 - [A checkpoint that was first read on a full disk shrank after a restart](storage/disks-first-checkpoint-read-on-full-disk.md)
+- [On a full disk, a replica served nothing after its second restart](storage/disks-full-disk-restart-serves-nothing.md)
+- [With all disks full, reads that need no quorum were refused](storage/disks-full-disks-refuse-stale-reads.md)
 - [A source that went down during `log mirror` destroyed `snapshot.first`](storage/disks-mirror-outage-replaces-first-snapshot.md)
 - [`log mirror --repair` overwrote an intact `<bundle>.last` with a damaged file](storage/disks-mirror-repair-overwrites-last-bundle.md)
 - [Replicas signed while they could not write their size marks](storage/disks-read-only-keys-hide-rollback.md)
@@ -649,10 +685,12 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A power loss hid a rollback of the last second's votes](storage/power-loss-hides-a-rollback-of-votes.md)
 - [One liar made the correct members prune retained entries after a recovery](storage/pruning-liar-deletes-retained-entries.md)
 - [The auditor and the snapshot repair ignored a raised retention](storage/raised-retention-is-ignored.md)
+- [A released instance takes memory for the whole certificate lifetime](storage/released-lease-outlasts-its-certificates.md)
 - [`log mirror --repair` kept a damaged page of the epoch chain](storage/repair-keeps-damaged-chain-page.md)
 - [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
 - [A restart replayed the withdrawal of a whole fleet](storage/restart-replays-a-whole-withdrawal.md)
 - [A lowered retention made replicas download one snapshot in a loop](storage/retention-lowered-refetches-snapshot.md)
+- [A snapshot that did not fit could stop the replica](storage/snapshot-takes-the-space-of-an-append.md)
 - [A steady load stopped every scrub, and the replacement of a member](storage/steady-load-stops-repairs.md)
 - [A throttled job delayed the stop of a replica, and its appends](storage/throttle-delays-stop-and-append.md)
 
@@ -669,6 +707,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Seeded bugs that passed their named tests](testing/seeded-bugs-survive.md)
 - [Tests that could be skipped silently in CI](testing/silent-test-skips.md)
 - [Three failing seeds that were blamed on the simulator](testing/simulator-wrong-seeds.md)
+- [`septet-fleet sites` failed with both `--bandwidth` and `--dir`](testing/sites-fails-with-bandwidth-and-dir.md)
 - [A test of the agent could not bind its status port](testing/test-status-port-in-use.md)
 - [A test of the agent lost its status port while the agent started](testing/test-status-port-unreserved.md)
 - [A test of the agent waited for the write of an instance that had been replaced](testing/test-waits-for-replaced-instance.md)
@@ -677,6 +716,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Workload API, ACME and stock servers
 
+- [ACME's errors differed from RFC 8555, and its URLs were wrong behind a proxy](connectors/acme-errors-and-proxied-urls.md)
 - [A hung state directory stops all ACME orders](connectors/acme-hung-account-directory.md)
 - [An ACME certificate ignored its instance's lifetime](connectors/acme-ignores-lifetime.md)
 - [No ACME client can register while the state directory is very slow](connectors/acme-slow-disk-refuses-accounts.md)
@@ -698,6 +738,10 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [With a damaged state file, a restarted agent never loaded its stored credentials](connectors/connectors-state-file-drops-svid.md)
 - [The agent did not restore the name of an unhealthy instance](connectors/connectors-unhealthy-endpoint-not-restored.md)
 - [The Workload API withheld a valid SVID while another was being issued](connectors/connectors-workload-api-blackout.md)
+- [A clone that had joined under its own name shared the original's Consul instances](connectors/consul-clone-shares-instance-ids.md)
+- [A registration without `Address` kept the host's former address](connectors/consul-default-address-outlasts-change.md)
+- [A restored state directory lacked the registrations of Consul's API](connectors/consul-deleted-state-loses-registrations.md)
+- [Consul's API reported live instances as critical while dead members left](connectors/consul-fails-live-instances-in-transition.md)
 - [A Consul check that failed on a full disk passed again after a restart](connectors/disks-consul-failed-save-revives-instance.md)
 - [Consul registrations waited for each other without a quorum](connectors/history-consul-calls-queue-without-quorum.md)
 - [A restart returned a failed Consul instance to DNS](connectors/history-consul-restart-revives-failed-check.md)
@@ -708,6 +752,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Traefik gave all instances with one service ID the same status](connectors/reports-traefik-same-service-id.md)
 - [Traefik's watch kept routing to a critical instance](connectors/reports-traefik-watch-misses-failures.md)
 - [A restart revived a Consul check whose TTL had expired](connectors/reports-ttl-revived-by-restart.md)
+- [A command without a next certificate got no CRL after a restart of the agent](connectors/run-refused-claim-keeps-stale-crl.md)
 - [After a revocation and a new join, a caller briefly got another default SVID](connectors/skipped-rejoin-changes-default.md)
 - [A rejected instance that moves to the front blocks a caller's SVIDs after a restart in an outage](connectors/skipped-reorder-blocks-svids.md)
 - [A stale entry in skipped-instances.json changed a caller's default SVID](connectors/skipped-stale-entry-changes-default.md)
