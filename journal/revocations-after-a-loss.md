@@ -37,7 +37,7 @@ The auditor indexes each repeated operation at the recovery entry, so `log searc
 
 A member stores the pages of a record before that record, so the signers of a link include a correct member that has them. The record authenticates them by hash.
 The planner fetches them, and states in the plan how far back they reach. A member signs only once it holds them all, and the planner supplies those that it lacks.
-One that has not signed and lacks a page does not pad its log, and catches up with the first head. A plan with a control source has no pages, since the admins see only the record's own list.
+One that has not signed and lacks a page does not pad its log. The planner [goes on supplying it](bugs/recovery/members-without-pages-stall-a-signed-recovery.md) until the first head, with which it can catch up. A plan with a control source has no pages, since the admins see only the record's own list.
 
 **Limit.** The state keeps 384 pages, which one batch can hold. That is about 98,000 hosts, and more entries than a loss can have without a new root. Without a limit, an operator
 could fill every key directory. The request names whatever precedes the oldest page as lost: `state.TestRequestNamesTheRevocationsBeforeTheOldestPageAsLost`.

@@ -57,9 +57,32 @@ func (p *Planner) selectHistoryPages(s *survey, plan *schema.RecoveryPlan) (warn
 	return []string{"no participant has supplied the oldest of the lost revocations, which the request names after UNDO; to keep them, start every member and plan again"}
 }
 
+// pageRequests holds the page that each member has last asked for.
+type pageRequests map[*member]schema.HistoryPageID
+
+// addReply reports whether the reply of sender to a SignRecovery asks for a page.
+func (r pageRequests) addReply(sender *member, reply Reply) bool {
+	missing, isMissing := reply.Message.(*protocol.MissingHistoryPage)
+	if !isMissing || missing.ID == (schema.HistoryPageID{}) {
+		return false
+	}
+	r[sender] = missing.ID
+	return true
+}
+
+// supplyApplyingMembers continues the transfer once request has a link, since the first head may need members that have not signed.
+func (p *Planner) supplyApplyingMembers(request *protocol.SignRecovery) {
+	s, awaited := p.runSurvey(nil, func(schema.Member) bool { return false }), pageRequests{}
+	applying := s.selectParticipants(func(status *protocol.RecoveryStatus) bool { return status.Phase == protocol.RecoveryApplying })
+	for i, reply := range p.callMembers(applying, request) {
+		awaited.addReply(applying[i], reply)
+	}
+	p.supplyHistoryPages(s, request, awaited, func(sender *member, reply Reply) { awaited.addReply(sender, reply) }, func() bool { return true })
+}
+
 // supplyHistoryPages gives the members of awaited the pages that they ask for, and passes each further reply to request to handleReply.
 // It ends at the timeout, or settleTimeout after hasQuorum. A member keeps its pages, so a later call continues the transfer.
-func (p *Planner) supplyHistoryPages(s *survey, request *protocol.SignRecovery, awaited map[*member]schema.HistoryPageID, handleReply func(*member, Reply), hasQuorum func() bool) {
+func (p *Planner) supplyHistoryPages(s *survey, request *protocol.SignRecovery, awaited pageRequests, handleReply func(*member, Reply), hasQuorum func() bool) {
 	if len(awaited) == 0 || request.Plan.FirstRepeatedIndex == 0 {
 		return
 	}

@@ -115,6 +115,15 @@ func (p *Planner) callEveryAddress(message protocol.Message) []Reply {
 	return p.callAll(calls)
 }
 
+// callMembers returns the replies to message in the order of callees, which have answered a survey.
+func (p *Planner) callMembers(callees []*member, message protocol.Message) []Reply {
+	calls := make([]Call, len(callees))
+	for i, callee := range callees {
+		calls[i] = Call{callee.answeredAddress, message}
+	}
+	return p.callAll(calls)
+}
+
 // callAll repeats the failure of an address instead of calling it, so that a machine that is down costs one timeout per survey.
 func (p *Planner) callAll(calls []Call) []Reply {
 	sent := slices.DeleteFunc(slices.Clone(calls), func(call Call) bool { return p.failures[call.Address].Err != nil })

@@ -41,7 +41,7 @@ func (p *Planner) Submit(request *protocol.SignRecovery) (*schema.SignedRecovery
 		return nil, err
 	}
 	recovery := p.findRecovery(plan)
-	if err := p.waitForHead(plan); err != nil {
+	if err := p.waitForHead(request); err != nil {
 		return recovery, err
 	}
 	return recovery, p.checkIsLatest(plan)
@@ -140,11 +140,10 @@ func (p *Planner) checkPlanIsCurrent(s *survey, plan *schema.RecoveryPlan) *Erro
 func (p *Planner) requestSignatures(s *survey, request *protocol.SignRecovery, signatures map[schema.MemberID]schema.Cosignature) *Error {
 	hasSigned := func(m *member) bool { return signatures[m.ID].Member == m.ID }
 	asked := s.selectMembers(func(m *member) bool { return m.isParticipant() && !hasSigned(m) })
-	awaitedPages := map[*member]schema.HistoryPageID{}
+	awaitedPages := pageRequests{}
 	handleReply := func(sender *member, reply Reply) {
-		if missing, isMissing := reply.Message.(*protocol.MissingHistoryPage); isMissing && missing.ID != (schema.HistoryPageID{}) {
-			awaitedPages[sender] = missing.ID
-			sender.failure = schema.Refuse(schema.Unavailable, "it lacks page %d of the lost revocations", missing.ID.Number)
+		if awaitedPages.addReply(sender, reply) {
+			sender.failure = schema.Refuse(schema.Unavailable, "it lacks page %d of the lost revocations", awaitedPages[sender].Number)
 			return
 		}
 		signature, err := getMessage[*protocol.RecoverySignature](reply)
@@ -158,11 +157,7 @@ func (p *Planner) requestSignatures(s *survey, request *protocol.SignRecovery, s
 			signatures[sender.ID] = signature.Cosignature
 		}
 	}
-	calls := make([]Call, len(asked))
-	for i, member := range asked {
-		calls[i] = Call{member.answeredAddress, request}
-	}
-	for i, reply := range p.callAll(calls) {
+	for i, reply := range p.callMembers(asked, request) {
 		handleReply(asked[i], reply)
 	}
 	p.supplyHistoryPages(s, request, awaitedPages, handleReply, func() bool { return s.isQuorum(s.selectMembers(hasSigned)) })
@@ -195,12 +190,16 @@ func (s *survey) explainMissingSignatures(signers []*member) *Error {
 	return newError(Rejected, others, "%s; remove the causes below and submit it again, or %s, and --abandon a member that refuses wrongly", summary, replanAdvice)
 }
 
-// waitForHead offers the chain until the generation of plan, or a later one, has a head.
-func (p *Planner) waitForHead(plan *schema.RecoveryPlan) error {
+// waitForHead offers the chain and the history pages until the generation of request, or a later one, has a head.
+func (p *Planner) waitForHead(request *protocol.SignRecovery) error {
+	plan := &request.Plan
 	hasHead := func() bool { return p.getLargestHead() != nil && p.getLargestHead().Seal.Generation >= plan.Generation }
 	err := p.poll(func() bool {
 		p.offerChain()
 		p.SyncChain()
+		if !hasHead() && plan.FirstRepeatedIndex != 0 {
+			p.supplyApplyingMembers(request)
+		}
 		return hasHead()
 	})
 	if err != nil || hasHead() {

@@ -152,7 +152,7 @@ func (p *Participant) padLog(plan *schema.RecoveryPlan) {
 		return
 	}
 	pages, err := state.LoadHistoryPages(plan, p.Keys.FindHistoryPage)
-	if err != nil && p.Executor.GetSize() == plan.Kept.Size { // It has not signed the plan, and catches up with the first head.
+	if err != nil && p.Executor.GetSize() == plan.Kept.Size { // It has not signed the plan, and awaits the pages or the first head.
 		return
 	}
 	p.Executor.ModifyLedger(func() ([]*ledger.Batch, error) { return p.Ledger.ExecuteRecovery(plan, pages...) }, func([]*ledger.Batch) {

@@ -16,6 +16,11 @@ import (
 // The reply is a protocol.RecoverySignature or a protocol.MissingHistoryPage.
 func (p *Participant) Sign(call *protocol.SignRecovery) (protocol.Message, *schema.Refusal) {
 	plan := &call.Plan
+	if !p.isApplied(p.Executor.GetView()) && p.GetChain().GetLastRecovery().Plan.Digest() == plan.Digest() { // The link has preceded the pages.
+		if reply, _ := p.checkHistoryPages(plan); reply != nil {
+			return reply, nil
+		}
+	}
 	if refusal := p.checkPlanFitsChain(call); refusal != nil {
 		return nil, refusal
 	}

@@ -66,6 +66,26 @@ func TestSignedLossKeepsARevocationOfWhichOneMemberHasThePage(t *testing.T) {
 	}
 }
 
+// Five members sign before the other two have received a page, and two of the signers then fail.
+func TestSubmissionSuppliesPagesAfterTheLink(t *testing.T) {
+	cluster, workload, serial := losePagedRevocation(t)
+	removeHistoryPages(t, cluster.Replicas[5:]...)
+	request := planRecovery(t, cluster, acceptLoss())
+	link := collectSignatures(t, request, cluster.Replicas[:5]...)
+	for _, replica := range cluster.Replicas[:2] {
+		replica.Crash()
+	}
+	running := cluster.Replicas[2:]
+	offerLinks([]schema.EpochLink{link}, running...)
+	submitRecovery(t, cluster, request)
+	requireRecovered(t, workload, 0)
+	for _, replica := range running {
+		if !isRevoked(t, replica, serial) {
+			t.Errorf("the CRL of %s lacks serial number %d", replica.Name, serial)
+		}
+	}
+}
+
 func TestPlanNamesTheRevocationsWhosePagesNoMemberHas(t *testing.T) {
 	cluster, _, _ := losePagedRevocation(t)
 	removeHistoryPages(t, cluster.Replicas...)
