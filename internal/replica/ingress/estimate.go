@@ -15,6 +15,9 @@ const (
 // minBusyWait is the estimate, beyond what distance explains, from which background work yields to requests.
 const minBusyWait = 500 * time.Millisecond
 
+// minBacklogLoad is the window of an idle replica, and half of what a relay with a backlog keeps at each replica.
+const minBacklogLoad = 256
+
 // A waitEstimator predicts how long a request that arrives now will wait.
 type waitEstimator struct {
 	// latency is the smoothed time from forwarding to the answer.
@@ -74,6 +77,18 @@ func (f *Frontend) hasBacklog() bool { return f.queue.Len() > f.queue.CountThrot
 // It can be true for ever, so no work may wait for it without a bound.
 func (f *Frontend) IsBusy() bool {
 	return f.hasBacklog() || f.EstimateWait() >= minBusyWait+time.Duration(estimateMargin*float64(f.getNetworkTime()))
+}
+
+// HasClusterBacklog is IsBusy, except that it needs minBacklogLoad unanswered requests, here or at over f peers. Fewer do not
+// wait for each other, so their latency is that of the network or the disks.
+func (f *Frontend) HasClusterBacklog() bool {
+	loadedCount := 0
+	for _, other := range f.Peers.ListResponsiveMembers() {
+		if other.Announced.Load >= minBacklogLoad {
+			loadedCount++
+		}
+	}
+	return (f.countLoad() >= minBacklogLoad || loadedCount > f.GetChain().Latest().MaxFaulty()) && f.IsBusy()
 }
 
 // EstimateWait also considers the peers. All replicas share the signing, so in a busy cluster one

@@ -123,3 +123,30 @@ func TestRequestsInTransitAreNoBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestLatencyWithoutQueuedRequestsIsNoClusterBacklog(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownLoad   int
+		peerLoads [6]int64
+		latency   time.Duration
+		expected  bool
+	}{
+		"one slow request":         {1, [6]int64{1, 1, 1, 1, 1, 1}, 2 * time.Second, false},
+		"a backlog here":           {minBacklogLoad, [6]int64{}, 2 * time.Second, true},
+		"a backlog at three peers": {1, [6]int64{512, 512, 512}, 2 * time.Second, true},
+		"the claims of two peers":  {1, [6]int64{1e6, 1e6}, 2 * time.Second, false},
+		"many fast requests":       {750, [6]int64{750, 750, 750, 750, 750, 750}, 40 * time.Millisecond, false},
+	} {
+		f := newFixture(t)
+		for index := range test.ownLoad {
+			f.submitRequest(fmt.Append(nil, index))
+		}
+		for index, other := range f.Peers.List() {
+			other.Announced.Load = test.peerLoads[index]
+		}
+		f.frontend.windowRequests, f.frontend.estimator.latency = test.ownLoad, test.latency
+		if hasBacklog := f.frontend.HasClusterBacklog(); hasBacklog != test.expected {
+			t.Errorf("%s: HasClusterBacklog is %t, expected %t", name, hasBacklog, test.expected)
+		}
+	}
+}

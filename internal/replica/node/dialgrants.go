@@ -217,7 +217,7 @@ func (n *Node) startDialGrants() {
 	g.mutex.Unlock()
 	meter := loadMeter{logSize: n.committer.GetSize(), sampledAt: n.scheduler.Now()}
 	sched.Every(n.config.Scheduler, loadSampleInterval, func() { // also after a failure, which ends the quorum
-		load := meter.sampleLoad(n.scheduler.Now(), n.committer.GetSize(), n.relayCallAt, n.frontend.IsBusy(), n.mayVote() && n.hasQuorum())
+		load := meter.sampleLoad(n.scheduler.Now(), n.committer.GetSize(), n.relayCallAt, n.frontend.HasClusterBacklog(), n.mayVote() && n.hasQuorum())
 		load.hasRoomForResolvers = n.names.HasRoom()
 		g.update(load, n.chain.GenesisHash(), n.keys.Signing)
 	})

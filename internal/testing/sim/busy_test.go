@@ -13,7 +13,7 @@ func keepBusy(t *testing.T, cluster *Cluster) {
 	cluster.Network.Intercept = func(_, _ *Replica, payload []byte) [][]byte {
 		message, _ := decodePayload(payload)
 		if announce, isAnnounce := message.(*peermsg.Announce); isAnnounce {
-			announce.Wait = time.Minute
+			announce.Wait, announce.Load = time.Minute, 100_000
 			return [][]byte{peermsg.Messages.Marshal(announce)}
 		}
 		return [][]byte{payload}
