@@ -2,6 +2,7 @@ package consul
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lomafreight/septet/schema"
@@ -32,24 +33,31 @@ func (r *Registry) listServiceIDs(isSelected func(*registration) bool) (ids []st
 	return ids
 }
 
-// editIdleServices calls edit with changeLock, for each of ids that is registered and has no running change.
-func (r *Registry) editIdleServices(ids []string, edit func(*serviceState)) {
+// editServices calls edit concurrently, with changeLock, for each of ids that is still registered. It skips one whose
+// running change exceeds changeTimeout.
+func (r *Registry) editServices(ids []string, edit func(*serviceState)) {
+	ctx, cancel := context.WithTimeout(r.lifetime, changeTimeout)
+	defer cancel()
+	var edits sync.WaitGroup
+	defer edits.Wait()
 	for _, id := range ids {
-		s := r.retainService(id)
-		if s.changeLock.tryLock() {
+		edits.Go(func() {
+			s := r.retainService(id)
+			defer r.releaseService(s)
+			if s.changeLock.lock(ctx) != nil {
+				return
+			}
+			defer s.changeLock.unlock()
 			if s.current != nil {
 				edit(s)
 			}
-			s.changeLock.unlock()
-		}
-		r.releaseService(s)
+		})
 	}
 }
 
 // updateDefaultAddresses gives the host's address to the services that name none. It keeps the last one while that is unknown.
 func (r *Registry) updateDefaultAddresses() {
-	ids := r.listServiceIDs(func(s *registration) bool { return s.Definition.Address == "" })
-	if len(ids) == 0 {
+	if len(r.listServiceIDs(func(s *registration) bool { return s.Definition.Address == "" })) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.lifetime, addressInterval)
@@ -58,12 +66,20 @@ func (r *Registry) updateDefaultAddresses() {
 	if err != nil {
 		return
 	}
-	r.editIdleServices(ids, func(s *serviceState) {
+	findChange := func(s *registration) (address string, isChanged bool) {
+		address, err := formatAddress(ip, &s.Definition)
+		return address, err == nil && s.Definition.Address == "" && address != s.Address
+	}
+	ids := r.listServiceIDs(func(s *registration) bool {
+		_, isChanged := findChange(s)
+		return isChanged
+	})
+	r.editServices(ids, func(s *serviceState) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		current := s.current
-		address, err := formatAddress(ip, &current.Definition)
-		if err != nil || current.Definition.Address != "" || address == current.Address {
+		address, isChanged := findChange(current)
+		if !isChanged {
 			return
 		}
 		r.Logger.Info("the host has a new address", "id", s.id, "previous", current.Address, "address", address)
@@ -91,7 +107,7 @@ func (r *Registry) resolveOwners() {
 		if _, err := r.Cluster.CheckInherited(r.lifetime, foreignName); err != nil { // Later calls return at once.
 			return
 		}
-		r.editIdleServices(foreignIDs, func(s *serviceState) { // The next pass repeats a failure.
+		r.editServices(foreignIDs, func(s *serviceState) { // The next pass repeats a failure.
 			if s.current.Host.Name == "" {
 				_ = r.resolveOwner(r.lifetime, s)
 			} else {
@@ -110,7 +126,7 @@ func (r *Registry) resolveOwners() {
 		r.sleep(ownerRetryDelay)
 		return
 	}
-	r.editIdleServices(ids, func(s *serviceState) { _ = r.resolveOwner(r.lifetime, s) })
+	r.editServices(ids, func(s *serviceState) { _ = r.resolveOwner(r.lifetime, s) })
 }
 
 func (r *Registry) ensureHostName(ctx context.Context) (name string, err error) {

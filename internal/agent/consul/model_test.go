@@ -16,6 +16,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/host/reconcile"
 	"github.com/lomafreight/septet/internal/testing/testutil"
+	"github.com/lomafreight/septet/schema"
 )
 
 // Calls, restarts and the ends of pauses are at multiples of one second, and deadlines fall between those. So the
@@ -219,8 +220,10 @@ func (m *model) changeIdentity(variant int) {
 	}
 	m.restart()
 	synctest.Wait()
-	if variant == upgradeFiles && !maps.EqualFunc(previous, c.desired, func(_, _ *reconcile.Endpoint) bool { return true }) {
-		m.t.Errorf("the upgrade has changed the instances from %v to %v", previous, c.desired)
+	var current map[schema.InstanceName]*reconcile.Endpoint
+	c.update(func() { current = maps.Clone(c.desired) })
+	if variant == upgradeFiles && !maps.EqualFunc(previous, current, func(_, _ *reconcile.Endpoint) bool { return true }) {
+		m.t.Errorf("the upgrade has changed the instances from %v to %v", previous, current)
 	}
 	m.advanceTime(1)
 }
