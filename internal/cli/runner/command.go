@@ -44,7 +44,8 @@ func runCommand(ctx context.Context, command *exec.Cmd) (syscall.WaitStatus, err
 			signal.Notify(signals, forwarded)
 		}
 	}
-	runWithInheritedAction, err := notifyReservedSignal(signals)
+	reservedSignals := make(chan os.Signal) // Its backlog must not fill signals, since Notify then drops the others.
+	runWithInheritedAction, err := notifyReservedSignal(reservedSignals)
 	if err != nil {
 		return 0, err
 	}
@@ -80,14 +81,16 @@ func runCommand(ctx context.Context, command *exec.Cmd) (syscall.WaitStatus, err
 		defer fmt.Fprintln(watchdog.input)
 	}
 	for {
+		var received os.Signal
 		select {
 		case ended := <-exit:
 			return ended.status, nil
-		case received := <-signals:
-			// Many programs take a second signal as an order to abort.
-			if !probe.isGroupSignal(received.(syscall.Signal)) || !isInOwnGroup(command.Process) {
-				_ = command.Process.Signal(received) // It fails only if the command has ended.
-			}
+		case received = <-signals:
+		case received = <-reservedSignals:
+		}
+		// Many programs take a second signal as an order to abort.
+		if !probe.isGroupSignal(received.(syscall.Signal)) || !isInOwnGroup(command.Process) {
+			_ = command.Process.Signal(received) // It fails only if the command has ended.
 		}
 	}
 }

@@ -172,6 +172,21 @@ func TestCommandGetsTheFirstRealTimeSignal(t *testing.T) {
 	}
 }
 
+// The runner needs a new shell for each signal, so it passes on a burst slowly.
+func TestBurstOfTheFirstRealTimeSignalDropsNoOther(t *testing.T) {
+	runner := newScriptRunner(`trap 'trap "" 34; echo first' 34; trap 'echo terminated' TERM; echo ready; while :; do sleep 0.01; done`)
+	requireLine := startRunner(t, runner)
+	requireLine("ready")
+	testutil.RequireNoError(t, runner.Process.Signal(reservedSignal))
+	requireLine("first")
+	for range 500 {
+		testutil.RequireNoError(t, runner.Process.Signal(reservedSignal))
+	}
+	time.Sleep(50 * time.Millisecond) // The runner's queue fills.
+	testutil.RequireNoError(t, runner.Process.Signal(syscall.SIGTERM))
+	requireLine("terminated")
+}
+
 func TestCommandOfAnotherUserEndsWithAKilledRunner(t *testing.T) {
 	requireRoot(t)
 	runner := newScriptRunner(roleVariable + "=setuid exec " + os.Args[0])
