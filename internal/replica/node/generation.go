@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"slices"
@@ -27,7 +28,8 @@ func (n *Node) adoptStoredChain(stored *ledger.Stored, votes *ordering.StoredVot
 	if missed := n.config.MissedChain; n.config.ReadOnlyCause != nil && missed != nil && missed.Generation() > chain.Generation() {
 		chain = missed
 	}
-	n.isKeyChainStale = chain.Epoch() > 0 && (keyChain == nil || keyChain.Epoch() != chain.Epoch() || keyChain.Generation() != chain.Generation())
+	// The copies of a link may differ in their signatures, which the scrub would report as damage.
+	n.isKeyChainStale = chain.Epoch() > 0 && (keyChain == nil || !bytes.Equal(keyChain.Marshal(), chain.Marshal()))
 	log := recovery.StoredLog{Size: n.ledger.Log.Size(), Generation: recovery.ReadLogGeneration(n.ledger, stored), Chain: stored.Chain}
 	if chain == stored.Chain {
 		return stored, nil

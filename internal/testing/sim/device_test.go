@@ -18,6 +18,7 @@ import (
 	"github.com/lomafreight/septet/internal/replica/peermsg"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/memdisk"
+	"github.com/lomafreight/septet/schema"
 )
 
 func TestScrubFindsDamageBehindThePageCache(t *testing.T) {
@@ -203,5 +204,25 @@ func TestWaitingCheckpointReadEndsWhenTheDiskFills(t *testing.T) {
 	require(t, cluster.RunUntil(400*time.Millisecond, "the replica fails", func() bool { return replica.Failure != nil }))
 	if len(notes) != 1 || notes[0] == nil {
 		t.Errorf("the read has received %q, expected one checkpoint", notes)
+	}
+}
+
+// The copies of a link may have different cosignatures, so a mirror's chain can differ from a key directory's of the same epoch.
+func TestRestoredChainIsNoDamageOfTheKeyDirectory(t *testing.T) {
+	cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+	for _, replica := range cluster.Replicas {
+		require(t, workload.Administer(&schema.RequireRotation{Member: replica.Name}))
+		require(t, cluster.RunFor(2*time.Second))
+	}
+	source := cluster.Replicas[0]
+	if !slices.ContainsFunc(cluster.Replicas, func(r *Replica) bool { return !bytes.Equal(r.Node.Chain().Marshal(), source.Node.Chain().Marshal()) }) {
+		t.Fatal("all members have the same copies of the links")
+	}
+	createLogBackup(t, source)(cluster.Replicas...)
+	require(t, cluster.RunFor(scrubTimeout))
+	for _, replica := range cluster.Replicas {
+		if count := replica.Node.Stats().DamagedFileCount; count > 0 {
+			t.Errorf("%s has found %d damaged files, expected 0", replica.Name, count)
+		}
 	}
 }
