@@ -39,6 +39,11 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"request-storage":       {summary: "have every member store each signed head", onReceive: forMessage((*Liar).requestStorage)},
 	"no-storage":            {summary: "acknowledge no stored checkpoint", onSend: dropMessage[*peermsg.CheckpointStored]},
 
+	"forge-history": {
+		summary: "send false control reports, floors and history pages, and ask for pages instead of signing",
+		onSend:  forMessage((*Liar).forgeControlReport), onCall: forFrame((*Session).requestHistoryPage), onReply: (*Session).forgeHistory,
+	},
+
 	"empty-batches":   {summary: "keep the pipeline full of empty batches", onTick: (*Liar).proposeEmptyBatches},
 	"refused-batches": {summary: "keep the pipeline full of batches with one refused request", onTick: (*Liar).proposeRefusedBatches},
 	"costly-batches": {

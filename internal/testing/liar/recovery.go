@@ -7,6 +7,7 @@ import (
 
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -132,4 +133,38 @@ func (s *Session) forgeRecoveryStatus(_ *frame, status *protocol.RecoveryStatus)
 			status.PromisedMembers = []schema.MemberList{status.Control.Members[1:], nil}[:1+status.LogSize%2]
 		},
 	)
+}
+
+func (l *Liar) forgeControlReport(p *packet, report *peermsg.ControlReport) bool {
+	return l.runOneOf(
+		func() { l.flipBit(report.Signature[:]) },
+		func() { report.Size += 2 },
+		func() { report.Size = math.MaxInt64 },
+		func() { p.drop() },
+	)
+}
+
+// requestHistoryPage asks for the last page of the plan, however often it has received that.
+func (s *Session) requestHistoryPage(f *frame, request *protocol.SignRecovery) bool {
+	_, last := state.CollectHistoryPages(&request.Plan, 0, state.FindPagesIn(nil))
+	s.send(protocol.Frame{CallID: f.CallID, Message: &protocol.MissingHistoryPage{ID: last}})
+	return f.drop()
+}
+
+func (s *Session) forgeHistory(f *frame) bool {
+	switch reply := f.Message.(type) {
+	case *protocol.HistoryPageReply:
+		reply.Page.Revocations = nil
+	case *protocol.RecoveryStatus:
+		// Accomplices sign the key state of their own logs, which lack the lost revocations, at the largest size.
+		floor := &protocol.ControlFloor{Control: reply.Control, Size: math.MaxInt64}
+		floor.Control.KeyState = s.liar.Node.CommittedView().BuildControl().KeyState
+		report := schema.ControlReport{Member: s.liar.directory.Self, Size: floor.Size}
+		report.Signature = schema.Sign(s.liar.getKey(), report.Message(s.liar.Node.Chain().GetSigningDomain(), &floor.Control))
+		floor.Reports = []schema.ControlReport{report, report, report}
+		reply.Control, reply.ControlSize, reply.ControlSignature, reply.Floor = floor.Control, floor.Size, report.Signature, floor
+	default:
+		return false
+	}
+	return true
 }

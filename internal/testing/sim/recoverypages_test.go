@@ -13,8 +13,12 @@ import (
 )
 
 // losePagedRevocation loses the revocation of the certificate with serial, which several pages of changes of a group follow.
-func losePagedRevocation(t *testing.T) (cluster *Cluster, workload *Workload, serial int64) {
+// The first two members have liarBehaviours, if there are any.
+func losePagedRevocation(t *testing.T, liarBehaviours ...string) (cluster *Cluster, workload *Workload, serial int64) {
 	cluster, workload = bootIdleCluster(t, schema.LatestStateVersion)
+	if len(liarBehaviours) > 0 {
+		cluster.Lie(cluster.Replicas[:2], liarBehaviours...)
+	}
 	agent := startAgent(t, cluster, "h0")
 	serial = agent.identities[agent.Name].GetCredential().Receipt.Index
 	agent.Crash()
@@ -80,6 +84,24 @@ func TestSubmissionSuppliesPagesAfterTheLink(t *testing.T) {
 	submitRecovery(t, cluster, request)
 	requireRecovered(t, workload, 0)
 	for _, replica := range running {
+		if !isRevoked(t, replica, serial) {
+			t.Errorf("the CRL of %s lacks serial number %d", replica.Name, serial)
+		}
+	}
+}
+
+func TestLiarsNeitherForgeNorWithholdALostRevocation(t *testing.T) {
+	cluster, workload, serial := losePagedRevocation(t, "forge-history")
+	removeHistoryPages(t, cluster.Replicas[2:6]...)
+	recoverCluster(t, cluster, acceptLoss())
+	for _, liar := range cluster.Replicas[:2] {
+		if liar.CountLies("forge-history") == 0 {
+			t.Errorf("%s has not lied", liar.Name)
+		}
+		liar.Crash()
+	}
+	requireRecovered(t, workload, 0)
+	for _, replica := range cluster.Replicas[2:] {
 		if !isRevoked(t, replica, serial) {
 			t.Errorf("the CRL of %s lacks serial number %d", replica.Name, serial)
 		}
