@@ -9,6 +9,7 @@ One machine saturates at 100,000 hosts, so these need separate machines:
 3. How long does a burst take while relays lie?
 4. What happens when a lost region returns?
 5. Why are correct leaders deposed?
+6. What do the fixes of these limits cost, and how long does a burst take with two lying replicas, or a quorum that needs two lagging ones?
 
 All figures are single runs of 652d57dc, with three sites 70 ms apart and seven replicas of four threads, as in [the runs for speed](speed-at-full-size.md).
 
