@@ -55,6 +55,8 @@ type senderWaste struct {
 	stalled         *rate.Limiter
 	throttledUntil  time.Duration
 	costly          allowance
+	// excusedSize is the size of the log whose entries ExcuseSender has used.
+	excusedSize int64
 }
 
 func toTime(now time.Duration) time.Time { return time.Unix(0, 0).Add(now) }
@@ -88,6 +90,17 @@ func (m *WasteMeter) ChargeSender(now time.Duration, sender schema.MemberID, len
 	if s := m.getSender(sender); !s.waste.AllowN(toTime(now), MeasureCost(length)) {
 		s.throttledUntil = now + throttleDuration
 	}
+}
+
+// ExcuseSender reports whether to waive the charge for a logged request of sender. Each of the last recentCount entries of a
+// log with logSize pays for one, however often sender repeats a request.
+func (m *WasteMeter) ExcuseSender(sender schema.MemberID, logSize, recentCount int64) bool {
+	s := m.getSender(sender)
+	if s.excusedSize >= logSize {
+		return false
+	}
+	s.excusedSize = max(s.excusedSize, logSize-recentCount) + 1
+	return true
 }
 
 // ChargeLeader records the cost of the waste in a batch, and reports whether the leader has proposed

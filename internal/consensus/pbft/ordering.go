@@ -105,7 +105,9 @@ func (c *Core) storeVote(sender *peer, vote *Vote) (*slot, error) {
 		return s, nil
 	}
 	stored := &s.getBallots(vote.Phase)[signer.index]
-	if stored.state == ballotAbsent || stored.View < vote.View {
+	// A correct leader announces the end of its view first. A faulty one must not erase its proposal, or it could have any number validated.
+	isProposal := vote.Phase == PhasePrepare && signer == c.getLeader(c.view.number) && stored.isInView(c.view.number)
+	if stored.state == ballotAbsent || stored.View < vote.View && !isProposal {
 		*stored = ballot{*vote, ballotUnverified}
 		c.exposeConflicts(s, sender, vote)
 	}

@@ -121,3 +121,29 @@ func TestBackupPreparesOneWindowAboveItsLastDecision(t *testing.T) {
 		t.Errorf("%d slots were prepared, and %d after a decision, expected %d and 1", count, laterCount, maxWindow)
 	}
 }
+
+// With a vote of a later view the leader tries to make the backup discard the payload that it fetches, and then validate a rival.
+func TestLeaderCannotDisplaceItsProposal(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	config, validatedDigests := c.getNode(4).config, []schema.Hash{}
+	config.ValidateProposal = func(_ schema.MemberID, proposal Batch) error {
+		validatedDigests = append(validatedDigests, proposal.Digest)
+		return nil
+	}
+	core, _ := New(config, nil)
+	payload, rivalPayload := []byte("batch"), []byte("rival")
+	vote := c.signAs(1, Statement{PhasePrepare, testEpoch, 0, 2, HashPayload(payload)})
+	rivalVote := c.signAs(1, Statement{PhasePrepare, testEpoch, 0, 2, HashPayload(rivalPayload)})
+	laterVote := c.signAs(1, Statement{PhasePrepare, testEpoch, 1, 2, schema.Hash{}})
+	for _, step := range []struct {
+		sender  schema.MemberID
+		message Message
+	}{{2, &vote}, {1, &laterVote}, {2, &PayloadReply{PayloadRequest{2, vote.Digest}, payload}}, {1, &laterVote}, {3, &Proposal{rivalVote, rivalPayload}}} {
+		if err := core.Step(step.sender, EncodeMessage(testEpoch, step.message)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := len(core.TakeReady().Equivocations); count != 1 || len(validatedDigests) != 1 || validatedDigests[0] != vote.Digest {
+		t.Errorf("%v were validated, with %d equivocations, expected only %v and 1", validatedDigests, count, vote.Digest)
+	}
+}

@@ -11,8 +11,8 @@ import (
 // A slot is the state of one sequence number above the stable checkpoint.
 type slot struct {
 	number uint64
-	// prepares and commits hold each member's vote of the highest view, by member index. This
-	// member's own votes enter them only once they are durable.
+	// prepares and commits hold each member's vote of the highest view, by member index, or else the current
+	// leader's proposal. This member's own votes enter them only once they are durable.
 	prepares, commits []ballot
 
 	// ownPrepare and ownCommit are the latest votes that this member has signed, durable or not.

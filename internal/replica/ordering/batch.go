@@ -32,7 +32,8 @@ type Batch struct {
 	// isDeferred is set while the slot is too far after the log to verify it in the queue of sender.
 	isDeferred bool
 	sender     schema.MemberID
-	// verifyingSince is when its verification last started.
+	// task is its last verification, which has started at verifyingSince.
+	task           *verificationTask
 	verifyingSince time.Duration
 	// preparedIn is the last term in which this member has prepared it, and term that of the decision.
 	preparedIn term
@@ -136,7 +137,7 @@ func (e *Executor) verifyBatch(batch *Batch, sender schema.MemberID) {
 		return
 	}
 	batch.verifyingSince = e.Scheduler.Now()
-	e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
+	batch.task = e.verifier.verifyRequests(sender, unverified, func(isAccepted bool) {
 		batch.err = nil
 		if !isAccepted {
 			batch.err = errInvalidRequest

@@ -151,6 +151,9 @@ func (e *Executor) enqueueDecision(decidedIn term, decision pbft.Batch) {
 	if decision.Slot > e.GetSlot() {
 		batch := e.prepareBatch(decision, decidedSender)
 		batch.decided, batch.term = true, decidedIn
+		// The leader controls what else is in its queue, and the leader monitor excuses the wait for a head.
+		e.verifier.expediteRequests(batch.sender, batch.task)
+		batch.sender = decidedSender
 		e.OnDecided(batch)
 		e.executeReady()
 	}

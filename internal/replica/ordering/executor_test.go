@@ -128,3 +128,22 @@ func TestOnlyHostsThatGoDownWhileEndpointsAreQueuedCountAsWithdrawing(t *testing
 		}
 	}
 }
+
+// Every head may need this member, and no leader is replaced for that wait.
+func TestDecidedBatchDoesNotWaitForTheVerificationOfDistantProposals(t *testing.T) {
+	const distantCount = 8
+	f, verifiedCount, verifiedBeforeExecution := newExecutorFixture(t), 0, -1
+	f.executor.OnVerified = func(schema.MemberID, bool) { verifiedCount++ }
+	f.executor.OnExecuted = func(*Batch, *ledger.Batch) { verifiedBeforeExecution = verifiedCount }
+	distantRequests := slices.Repeat([][]byte{f.Source.SignEnroll("distant").Marshal()}, 4*VerificationChunk)
+	for offset := range uint64(distantCount) {
+		f.executor.prepareBatch(f.buildProposal(pipelineDepth+offset, distantRequests...), 2)
+	}
+	request := f.Source.SignEnroll("host").Marshal()
+	f.executor.prepareBatch(f.buildProposal(1, request), 2)
+	f.decideSlot(1, request)
+	f.Clock.RunFor(time.Second)
+	if verifiedBeforeExecution < 1 || verifiedBeforeExecution > distantCount/2 || verifiedCount != distantCount+1 {
+		t.Errorf("slot 1 was executed after %d of %d verifications, expected at most %d of %d", verifiedBeforeExecution, verifiedCount, distantCount/2, distantCount+1)
+	}
+}

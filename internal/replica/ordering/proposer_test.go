@@ -139,3 +139,22 @@ func TestOnlyABundleIsNotChargedForARequestThatWasJustLogged(t *testing.T) {
 		}
 	}
 }
+
+// Long requests evict each other from the cache, so a faulty member can have them checked in a cycle.
+func TestBundlesThatRepeatALoggedRequestAreCharged(t *testing.T) {
+	f := newExecutorFixture(t)
+	p, request := f.newBackup(), f.Source.SignEnroll("host").Marshal()
+	f.decideSlot(1, request)
+	f.Clock.RunFor(time.Second)
+	for range admission.MaxSenderCost {
+		p.waste.ChargeSender(f.Clock.Now(), 3, 0)
+	}
+	for range f.executor.GetSize() + 1 {
+		f.executor.cache = requestCache{}
+		p.ReceiveBundle(3, schema.Hash{1}, [][]byte{request})
+		f.Clock.RunFor(0)
+	}
+	if p.waste.Admit(f.Clock.Now(), 3, 1<<20) {
+		t.Errorf("the sender is not throttled after more checks than the %d entries of the log", f.executor.GetSize())
+	}
+}

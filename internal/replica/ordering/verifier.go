@@ -73,17 +73,34 @@ func (v *verifier) hasCapacity(sender schema.MemberID) bool {
 
 // verifyRequests sets the verified field of requests, which must not be empty, and calls done later.
 // Unless isAccepted, sender is faulty and those fields are unspecified. It accepts decidedSender always.
-func (v *verifier) verifyRequests(sender schema.MemberID, requests []*Request, done func(isAccepted bool)) {
+func (v *verifier) verifyRequests(sender schema.MemberID, requests []*Request, done func(isAccepted bool)) *verificationTask {
 	queue, task := v.getQueue(sender), &verificationTask{remainingCount: len(requests), done: done}
 	if v.scheduler.Now() < queue.rejectedUntil {
 		v.scheduler.After(0, func() { done(false) })
-		return
+		return task
 	}
 	for _, r := range requests {
-		queue.items = append(queue.items, verificationItem{r, task})
-		queue.cost += admission.MeasureCost(len(r.Encoded))
+		queue.addItem(verificationItem{r, task})
 	}
 	v.startJobs(queue)
+	return task
+}
+
+// expediteRequests moves the waiting items of sender for task to the queue of decidedSender. Task may be nil.
+func (v *verifier) expediteRequests(sender schema.MemberID, task *verificationTask) {
+	source, target := v.getQueue(sender), v.getQueue(decidedSender)
+	if source == target || task == nil || task.remainingCount == 0 {
+		return
+	}
+	isOfTask := func(item verificationItem) bool { return item.task == task }
+	for _, item := range source.items {
+		if isOfTask(item) {
+			source.cost -= admission.MeasureCost(len(item.Encoded))
+			target.addItem(item)
+		}
+	}
+	source.items = slices.DeleteFunc(source.items, isOfTask)
+	v.startJobs(target)
 }
 
 func (v *verifier) startJobs(queue *verificationQueue) {
@@ -118,6 +135,11 @@ func (v *verifier) finishJob(queue *verificationQueue, items []verificationItem)
 		}
 	}
 	v.startJobs(queue)
+}
+
+func (q *verificationQueue) addItem(item verificationItem) {
+	q.items = append(q.items, item)
+	q.cost += admission.MeasureCost(len(item.Encoded))
 }
 
 func (q *verificationQueue) takeItems(maxCount int) []verificationItem {

@@ -43,14 +43,17 @@ func (p *Proposer) receiveRequests(from schema.MemberID, bundleDigest schema.Has
 		isFirstCopy := p.Executor.findVerified(r.Digest) == nil
 		p.Executor.cache.addRequest(r)
 		isUsed := accept(r)
-		if isFirstCopy && !isUsed && !p.isOvertakenInBundle(r) {
+		if !isFirstCopy || isUsed {
+			return
+		}
+		if !p.isOvertakenInBundle(r) || !p.waste.ExcuseSender(from, p.Executor.GetSize(), cacheGenerationCost) {
 			p.waste.ChargeSender(p.Scheduler.Now(), from, len(r.Encoded))
 		}
 	})
 }
 
 // isOvertakenInBundle reports whether r has come in a bundle, and may have been logged while that waited for acknowledgements. Its sender cannot prevent
-// a client from submitting it to the leader meanwhile. The cache holds the other recent requests, so this excuses one more check of each of the leader's own.
+// a client from submitting it to the leader meanwhile.
 func (p *Proposer) isOvertakenInBundle(r *Request) bool {
 	if r.location.Bundle == (schema.Hash{}) {
 		return false

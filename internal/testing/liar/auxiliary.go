@@ -44,6 +44,14 @@ var auxiliaryBehaviours = map[string]*behaviour{
 		onSend:  forMessage((*Liar).forgeControlReport), onCall: forFrame((*Session).requestHistoryPage), onReply: (*Session).forgeHistory,
 	},
 
+	"register-long":   {summary: "forward 1,000 valid registrations a second, of over 1 KiB each", onTick: (*Liar).forwardLongRegistrations},
+	"record-requests": {summary: "remember the last 15,000 proposed requests", onReceive: forMessage((*Liar).recordRequests)},
+	"replay-bundles":  {summary: "send those to each member in a cycle, in bundles that name it as the leader", onPeerTick: (*Liar).replayBundles},
+	"distant-batches": {
+		summary: "have one member verify rival batches for distant slots, and publish no head",
+		onTick:  (*Liar).proposeDistantBatches, onReceive: forMessage((*Liar).relayDistantBatch), onSend: dropSignedHead,
+	},
+
 	"empty-batches":   {summary: "keep the pipeline full of empty batches", onTick: (*Liar).proposeEmptyBatches},
 	"refused-batches": {summary: "keep the pipeline full of batches with one refused request", onTick: (*Liar).proposeRefusedBatches},
 	"costly-batches": {

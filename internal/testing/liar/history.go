@@ -45,7 +45,8 @@ type memory struct {
 	// forgedCount makes each result of forgeRequests distinct. costlyBatchSize is that of the last costly batch.
 	forgedCount, costlyBatchSize int
 
-	batchOrder batchOrderMemory
+	batchOrder   batchOrderMemory
+	verification verificationMemory
 }
 
 func appendBounded[T any](list []T, element T) []T {

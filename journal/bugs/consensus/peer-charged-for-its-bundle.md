@@ -8,6 +8,6 @@
 
 **Fix.** A bundled request among the last 16,384 entries is not charged. Caching the leader's own requests would have added work to each of them.
 
-**Cost.** A liar can have the leader check each of its own recent requests once more.
+**Cost.** A liar can have a member make one more check for each entry. The first version [had no such limit](bundles-repeat-logged-requests.md).
 
 **Test.** `ordering.TestOnlyABundleIsNotChargedForARequestThatWasJustLogged`.
