@@ -24,6 +24,8 @@ const (
 	retention = 2 * time.Second
 	// maxStoredBytes bounds the bundles of one origin, each of which counts as at least minStoredBytes.
 	maxStoredBytes, minStoredBytes = 8 << 20, 4 << 10
+	// Every member acknowledges a stalled bundle to all others. With minStalledBytes an origin gets 128 a second, and a correct one sends at most 50.
+	minStalledBytes = 32 << 10
 	// maxAcknowledgements is the most that a correct member can have outstanding.
 	maxAcknowledgements = schema.MaxMembers * maxStoredBytes / minStoredBytes
 	// acknowledgementMargin covers jitter, and the members that are slower than a quorum.
@@ -108,6 +110,9 @@ func (e *Exchange) ReceiveBundle(origin schema.MemberID, bundle *peermsg.Bundle)
 func measureStoredBytes(bundle *peermsg.Bundle) (byteCount int) {
 	for _, request := range bundle.Requests {
 		byteCount += sliceHeaderBytes + len(request)
+	}
+	if bundle.Leader == 0 {
+		return max(byteCount, minStalledBytes)
 	}
 	return max(byteCount, minStoredBytes)
 }

@@ -191,3 +191,15 @@ func FuzzExpandProposal(f *testing.F) {
 		}
 	})
 }
+
+// A correct origin sends a stalled bundle every 20 ms at most.
+func TestFloodOfStalledBundlesGetsFewAcknowledgements(t *testing.T) {
+	const correctCount = int(retention / (20 * time.Millisecond))
+	m := newMember(t)
+	for range 100 * correctCount {
+		m.ReceiveBundle(2, new(peermsg.Bundle))
+	}
+	if count := len(m.replica.Peers.Sent); count < 2*correctCount || count > 3*correctCount {
+		t.Errorf("%d bundles were acknowledged, expected %d to %d", count, 2*correctCount, 3*correctCount)
+	}
+}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
+	"github.com/lomafreight/septet/schema"
 )
 
 // stallQuorum has r6 and r7 miss more slots than the pipeline holds, and withholds their entries for 20 s, as if the gap were long. Meanwhile
@@ -76,5 +78,45 @@ func TestResumedMemberDoesNotComplainAboutQueuedProposals(t *testing.T) {
 	requireProgress(t, workload, time.Second)
 	if laterView := cluster.Replicas[1].Node.Status().View; laterView != view {
 		t.Errorf("the view is %d, expected %d", laterView, view)
+	}
+}
+
+// As many members lag as a head allows. They prepare the batches unverified, and with the liars they are one short of a quorum.
+func TestVotesOfLaggingMembersDecideNoInvalidBatch(t *testing.T) {
+	for name, boot := range map[string]func(*testing.T) (*Cluster, *Workload){"seven": bootCluster, "nine": bootNineReplicas} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := boot(t)
+			workload.Interval = 20 * time.Millisecond
+			observer := cluster.Replicas[2].Node
+			liars, lagging := cluster.Replicas[:2], cluster.Replicas[observer.Chain().Latest().Quorum():]
+			workload.Avoid(slices.Concat(liars, lagging)...)
+			cluster.Network.IsBlocked = func(from, to *Replica) bool { return slices.Contains(lagging, from) || slices.Contains(lagging, to) }
+			laggingVoteCount := 0
+			var invalidDigests []schema.Hash
+			dropMessages(cluster, func(_ *Replica, outer peermsg.Message, inner pbft.Message) bool {
+				switch message := inner.(type) {
+				case *pbft.Proposal:
+					if batch, err := state.ParseBatch(message.Payload); err == nil && len(batch.Requests) >= peermsg.MaxForwardedRequests {
+						invalidDigests = append(invalidDigests, message.Vote.Digest)
+					}
+				case *pbft.Vote:
+					if int(message.Member) > observer.Chain().Latest().Quorum() && slices.Contains(invalidDigests, message.Digest) {
+						laggingVoteCount++
+					}
+				}
+				return isType[*peermsg.Entries](outer)
+			})
+			require(t, cluster.RunFor(3*time.Second))
+			cluster.Network.IsBlocked = nil
+			require(t, cluster.RunFor(time.Second))
+			wastedCount := observer.Stats().WastedRequests
+			cluster.Lie(liars, "invalid-batches")
+			require(t, cluster.RunFor(time.Second))
+			cluster.Network.Intercept = nil
+			requireProgress(t, workload, 10*time.Second)
+			if count := observer.Stats().WastedRequests - wastedCount; laggingVoteCount == 0 || count != 0 {
+				t.Errorf("lagging members sent %d votes for invalid batches and %d requests were refused, expected some and none", laggingVoteCount, count)
+			}
+		})
 	}
 }
