@@ -205,5 +205,5 @@ func (p *Planner) waitForHead(request *protocol.SignRecovery) error {
 	if err != nil || hasHead() {
 		return err
 	}
-	return newError(Incomplete, nil, "a quorum has signed the recovery, and the log has not resumed within %v; follow it with `septet status`, and if it stalls, %s", p.timeout, replanAdvice)
+	return newError(Incomplete, nil, "a quorum has signed the recovery, and the log has not resumed within %v; follow it with `septet status`, and if it stalls, submit it again or %s", p.timeout, replanAdvice)
 }

@@ -11,6 +11,8 @@ has signed, so that a slow member cannot hold up the link.
 **Fix.** A member that has the link and has not applied it answers that plan's `SignRecovery` with the page that it lacks. The planner supplies such members while it waits
 for the first head, also in a later submission. The link authenticates the pages, so this needs no approval and makes no promise.
 
+On processes, with 200 pages, two members without them and two signers with full disks, the second submission resumed the log.
+
 **Cost.** One more survey in each poll of that wait, for a plan with pages.
 
 **Test.** `TestSubmissionSuppliesPagesAfterTheLink` in `internal/testing/sim`.
