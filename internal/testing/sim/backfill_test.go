@@ -42,9 +42,27 @@ func waitForBackfill(t *testing.T, replica *Replica) {
 // The new members start from a snapshot, their backfill is slow, and each old member is destroyed as
 // soon as its removal is in force.
 func TestReplacingAllMembersKeepsTheLog(t *testing.T) {
+	for name, endsBundle := range map[string]bool{"steady load": false, "a bundle ends at the last activation": true} {
+		t.Run(name, func(t *testing.T) { replaceAllMembersWithoutEntries(t, endsBundle) })
+	}
+}
+
+func replaceAllMembersWithoutEntries(t *testing.T, endsBundle bool) {
 	cluster, workload := bootWithBundles(t, 2)
 	var blockedUntil time.Duration
-	interceptWithoutEntries(cluster, func(_, _ *Replica, message peermsg.Message) bool {
+	// lastAdded is the last new member. acknowledgedSize is the size of its log when it last could acknowledge the change.
+	var lastAdded *Replica
+	var acknowledgedSize int64
+	interceptWithoutEntries(cluster, func(from, _ *Replica, message peermsg.Message) bool {
+		if slices.Index(cluster.Replicas, from) == 2*7-1 && from.Node.Chain().Latest().ByName(from.Name) == nil && from.Node.Status().Backfill == nil {
+			if view := from.Node.CommittedView(); view != nil && view.IsConfirmingMembership() {
+				if endsBundle && lastAdded == nil {
+					workload.FloodRegistrations(cluster.Replicas[7], logstore.TileWidth)
+					blockedUntil = cluster.Now() + 6*time.Second
+				}
+				lastAdded, acknowledgedSize = from, from.Node.Log().Size()
+			}
+		}
 		return !isType[*peermsg.Tiles](message) || cluster.Now() >= blockedUntil
 	})
 	var members []*Replica
@@ -53,11 +71,23 @@ func TestReplacingAllMembersKeepsTheLog(t *testing.T) {
 		members = replace(t, workload, removed, len(removed))
 		crashAll(removed...)
 	}
+	if lastAdded == nil {
+		t.Fatal("the last new member was never able to acknowledge the change")
+	}
 	crashAll(members...)
 	startAll(members...)
 	for _, member := range members {
-		requireWholeLog(t, member)
+		if member != lastAdded {
+			requireWholeLog(t, member)
+		}
 	}
+	// No peer serves entries, so only the backfill can supply a bundle that has ended since the acknowledgement.
+	if log := lastAdded.Node.Log(); log.Size()/logstore.TileWidth > acknowledgedSize/logstore.TileWidth {
+		_, err := log.ReadEntries(0, acknowledgedSize-acknowledgedSize%logstore.TileWidth, 1<<30)
+		require(t, err)
+		waitForBackfill(t, lastAdded) // It returns at once unless the member reports that it lacks entries.
+	}
+	requireWholeLog(t, lastAdded)
 }
 
 func TestNewMemberHoldsAReplayStartOfAPrunedLog(t *testing.T) {

@@ -8,5 +8,11 @@ bundle that had just been completed. It reported that, so the health margin was 
 The test's log ends a few entries below 768. With five more registrations at its start it failed, and with 3, 7, 9, 15 or 22 it passed.
 
 An attempt let the test withhold only the entries of the first two bundles, and passed with 0 and with 4 to 10 more registrations. A second reader
-reverted it: a new member that falls behind after its acknowledgement can still activate without a bundle, and that workload would never show it. The test is
-unchanged, and passes unless a bundle ends in that interval.
+reverted it: a new member that falls behind after its acknowledgement can still activate without a bundle, and that workload would never show it.
+
+**Fix.** The test was wrong for that bundle: it withholds every reply with entries, and then required entries that were committed after the member's acknowledgement.
+Its workload is unchanged. Every member must still hold the whole log right after the restart, with one exception. If a bundle has ended since the last new member could
+acknowledge, that member must hold all earlier bundles at once, and must report the rest as missing until its backfill has stored it.
+A second case ends a bundle in that interval on purpose. The earlier assertion fails there with the same message.
+
+A change replaces at most two members, and the next one waits for the backfill, so five members still hold such a bundle.
