@@ -32,7 +32,10 @@ var agentScenarios = []scenario{
 
 // stopAgent kills or stops the agent, and starts it again once hold has returned. Its workloads' calls may fail meanwhile.
 func (e *episode) stopAgent(ctx context.Context, a *agentHost, kills bool, hold func() error) error {
-	defer e.appendInterval(&history.Event{Kind: history.KindDegraded, Start: history.Now(), Recorder: a.name, Text: "its agent is down"})
+	down := &history.Event{Kind: history.KindDegraded, Start: history.Now(), Recorder: a.name, Text: "its agent is down"}
+	defer e.appendInterval(&history.Event{
+		Kind: history.KindDegraded, Start: down.Start, Recorder: a.name, ExcusedKinds: []history.Kind{history.KindAbsent}, Text: "its agent keeps the endpoints of ended jobs",
+	})
 	keepCount, err := len(e.repairs), e.checkRunning([]string{a.name})
 	e.addFault(a.start, "%s is stopped, with SIGKILL: %v", a.name, kills)
 	if kills {
@@ -40,7 +43,9 @@ func (e *episode) stopAgent(ctx context.Context, a *agentHost, kills bool, hold 
 	} else {
 		err = errors.Join(err, e.getProcess(a.name).Stop())
 	}
-	return errors.Join(err, hold(), e.repairFaults(keepCount), a.waitUntilReady(ctx), sleep(ctx, claimGraceTime+time.Second))
+	err = errors.Join(err, hold(), e.repairFaults(keepCount), a.waitUntilReady(ctx), sleep(ctx, reconnectTime))
+	e.appendInterval(down)
+	return errors.Join(err, sleep(ctx, claimGraceTime+time.Second-reconnectTime))
 }
 
 // runAgentRestart restarts each agent at once while two replicas lie. No endpoint of its configuration, of a job or of Consul's API may leave its service.

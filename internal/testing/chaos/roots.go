@@ -34,11 +34,15 @@ func (e *episode) runRootRotation(ctx context.Context) error {
 }
 
 // retireRoot ends the certificates of a root early, so an agent's are unusable until it has learnt that and has renewed them.
+// An instance without a usable certificate gets no JWT.
 func (e *episode) retireRoot(ctx context.Context, id schema.RootID) error {
 	start := history.Now()
 	err := e.changeRoots(ctx, &schema.RetireRoot{Root: id}, "the old root is retired")
 	for _, a := range e.agents {
-		e.writer.Append(&history.Event{Kind: history.KindDegraded, Recorder: a.name, Start: start, End: history.Now().Add(reconnectTime), Text: "its root is retired"})
+		e.writer.Append(&history.Event{
+			Kind: history.KindDegraded, Recorder: a.name, ExcusedKinds: []history.Kind{history.KindCredential, history.KindJWT},
+			Start: start, End: history.Now().Add(reconnectTime), Text: "its root is retired",
+		})
 	}
 	return err
 }

@@ -283,6 +283,9 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"refusal while another recorder is cut off", func(f *fixture) {
 			f.addInterval(KindDegraded, func() { recordRefusal(f) }).Recorder = "other"
 		}, expected{Availability}, expected{Availability}},
+		{"refusal while only credentials may fail", func(f *fixture) {
+			f.addInterval(KindDegraded, func() { recordRefusal(f) }).ExcusedKinds = []Kind{KindCredential}
+		}, expected{Availability}, expected{Availability}},
 		{"rejection of a valid request in an outage", func(f *fixture) {
 			recordOutage(f, func() { f.addEvent(&Event{Kind: KindIssue, Error: "conflict", Rejected: true}) })
 		}, expected{Availability}, expected{Availability}},

@@ -112,6 +112,8 @@ type Event struct {
 	Stale      bool `json:"stale,omitempty"`
 
 	Recorder string `json:"recorder,omitempty"`
+	// ExcusedKinds, unless empty, are the only kinds of event that a degraded interval excuses.
+	ExcusedKinds []Kind `json:"excused_kinds,omitempty"`
 	// Readable is set on an outage in which every recorder could reach a correct replica.
 	Readable bool `json:"readable,omitempty"`
 	// KeptSize is the size of the tree in the recovery that the admins signed.

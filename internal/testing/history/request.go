@@ -39,6 +39,7 @@ const (
 	tagMarkIncarnationsDown = 64
 	tagAddRSARoot           = 80
 	tagCertifyRSARoot       = 81
+	tagActivateRSARoot      = 82
 	tagRetireRSARoot        = 83
 	tagEnableJWTKey         = 85
 	tagIssueJWT             = 86
@@ -259,7 +260,7 @@ func (d *decoder) readOperation(r *request) {
 		r.name, r.usesRSA = d.readInstanceName(), true
 		readList(d, 8, func(d *decoder) string { return d.readString(255) })
 		r.rsa.id, _, _ = d.readInt64(), d.readBytes(512), d.readBytes(4112)
-	case tagAddRSARoot, tagCertifyRSARoot, tagRetireRSARoot, 82, 84: // ActivateRSARoot, AcknowledgeRSAShare
+	case tagAddRSARoot, tagCertifyRSARoot, tagActivateRSARoot, tagRetireRSARoot, 84: // AcknowledgeRSAShare
 		d.readRSAOperation(r)
 	case 53: // RecordLoss
 		d.skipLegacyRecovery()

@@ -12,6 +12,8 @@ type loggedRoot struct {
 	rsa       rsaIssuer
 	permitted []string
 	signsJWTs bool
+	// An RSA root is active from its activation or its first signature, until another of its kind is.
+	isActive, isSuperseded bool
 }
 
 // A rootID has one field that is set, or none for the first root.
@@ -35,6 +37,9 @@ func (m rootModel) applySlot(s slot, firstRoot *x509.Certificate) (err error) {
 			}
 		case tagCertificate, tagRevocationList:
 			err = cmp.Or(m.checkIssuer(e), err)
+			if e.tag == tagCertificate && e.rsa.id != 0 {
+				err = cmp.Or(m.activateRSARoot(e.rsa.id, e.index), err)
+			}
 		case tagChange:
 			err = cmp.Or(m.applyRequest(e.request), err)
 		case tagRecovery:
@@ -61,9 +66,31 @@ func (m rootModel) applyRequest(r *request) error {
 		}
 		added.name, added.keyID = r.rsa.name, r.rsa.keyID
 		m[id] = loggedRoot{rsa: added, permitted: r.permitted, signsJWTs: r.tag == tagEnableJWTKey}
+	case tagActivateRSARoot:
+		return m.activateRSARoot(r.rsa.id, r.index)
 	case tagRetireRSARoot:
 		delete(m, id)
 	}
+	return nil
+}
+
+// activateRSARoot records that the entry at index shows the root with id as active. A superseded root signs only CRLs.
+func (m rootModel) activateRSARoot(id, index int64) error {
+	root, isLogged := m[rootID{rsa: id}]
+	if root.isSuperseded {
+		return fmt.Errorf("entry %d uses RSA root %d, which another root has superseded", index, id)
+	}
+	if !isLogged || root.isActive {
+		return nil
+	}
+	for otherID, other := range m {
+		if other.isActive && other.signsJWTs == root.signsJWTs {
+			other.isActive, other.isSuperseded = false, true
+			m[otherID] = other
+		}
+	}
+	root.isActive = true
+	m[rootID{rsa: id}] = root
 	return nil
 }
 

@@ -39,6 +39,16 @@ func (h *rsaHistory) checkEntries() (err error) {
 	return errors.Join(rootModel{}.applySlot(s, nil), newNameModel(genesis{domain: "septet.example.test"}).applySlot(s, 5))
 }
 
+// addSuccessor activates root 2, and then root 6, which a request with certifyTag puts in use.
+func (h *rsaHistory) addSuccessor(certifyTag uint64) {
+	for _, r := range []*request{
+		{tag: tagActivateRSARoot, rsa: rsaIssuer{id: 2}}, {tag: tagAddRSARoot},
+		{tag: certifyTag, rsa: rsaIssuer{id: 6, name: "successor"}}, {tag: tagActivateRSARoot, rsa: rsaIssuer{id: 6}},
+	} {
+		h.changes = append(h.changes, entry{tag: tagChange, request: r})
+	}
+}
+
 func TestIssuerAndExtraNamesStayWithinTheGrantAndTheRoot(t *testing.T) {
 	addChange := func(r request) func(*rsaHistory) {
 		return func(h *rsaHistory) { h.changes = []entry{{tag: tagChange, request: &r}} }
@@ -66,6 +76,8 @@ func TestIssuerAndExtraNamesStayWithinTheGrantAndTheRoot(t *testing.T) {
 		{addChange(request{tag: tagReplaceRoot}), "RSA root 2, which is retired"},
 		{addChange(request{tag: tagRetireRoot, root: 2}), "<nil>"},
 		{addChange(request{tag: tagCertifyRSARoot, rsa: rsaIssuer{id: 2}}), "has a certificate"},
+		{func(h *rsaHistory) { h.addSuccessor(tagCertifyRSARoot) }, "RSA root 2, which another root has superseded"},
+		{func(h *rsaHistory) { h.addSuccessor(tagEnableJWTKey) }, "<nil>"},
 		{func(h *rsaHistory) {
 			h.changes = []entry{{tag: tagRecovery, recovery: &recoveryPlan{replacesRoot: true}}}
 		}, "RSA root 2, which is retired"},

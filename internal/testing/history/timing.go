@@ -124,7 +124,8 @@ func (c *checker) checkOutageReads() {
 func (c *checker) isExcused(o *observation, margin time.Duration) bool {
 	extended := &observation{Event: &Event{Start: o.Start.Add(-margin), End: o.End}}
 	return slices.ContainsFunc(c.listObservations(KindOutage, KindDegraded), func(interval *observation) bool {
-		return (interval.Recorder == "" || interval.Recorder == o.recorder) && c.overlaps(extended, interval)
+		coversKind := len(interval.ExcusedKinds) == 0 || slices.Contains(interval.ExcusedKinds, o.Kind)
+		return coversKind && (interval.Recorder == "" || interval.Recorder == o.recorder) && c.overlaps(extended, interval)
 	})
 }
 
