@@ -104,30 +104,67 @@ var liarFaults = map[string]func(*fixture, *dialingClient){
 	"two refuse": func(_ *fixture, c *dialingClient) { c.lastRefusingMember = 2 },
 }
 
+// A liarCase has a key of liarFaults, and the latency of the load during which that fault starts.
+type liarCase struct {
+	faultName string
+	latency   time.Duration
+	seed      byte
+}
+
+var refusalsAtTheStartOfALoad = liarCase{"two refuse", 2 * loadedLatency, 0}
+
+func (c liarCase) measureStaleness(t *testing.T) (longest, total time.Duration) {
+	f := newFixture(t, names.ResolverConfig{})
+	resolver, client := newDialingResolver(f, c.seed)
+	f.clock.RunFor(3 * time.Second)
+	f.setLoad(c.latency)
+	f.clock.RunFor(time.Duration(c.seed) * 2300 * time.Millisecond) // The resolver becomes paced.
+	liarFaults[c.faultName](f, client)
+	return f.measureStaleness(resolver, 3*time.Minute)
+}
+
 func TestLiarsCannotHoldAResolverUnderALastingLoad(t *testing.T) {
 	t.Parallel()
 	for _, latency := range []time.Duration{500 * time.Millisecond, loadedLatency, 2 * loadedLatency} {
 		t.Run(latency.String(), func(t *testing.T) {
 			t.Parallel()
-			for name, startFault := range liarFaults {
+			for name := range liarFaults {
 				for seed := range byte(3) {
-					f := newFixture(t, names.ResolverConfig{})
-					resolver, client := newDialingResolver(f, seed)
-					f.clock.RunFor(3 * time.Second)
-					f.setLoad(latency)
-					f.clock.RunFor(time.Duration(seed) * 2300 * time.Millisecond) // The resolver becomes paced.
-					startFault(f, client)
-					// A refusal ends a sync after 3 s. At the start of the load, that is just before the reply to its second hedge.
-					var maxTotal time.Duration
-					if name == "two refuse" && latency > loadedLatency && seed == 0 {
-						maxTotal = 1500 * time.Millisecond
+					if (liarCase{name, latency, seed}) == refusalsAtTheStartOfALoad {
+						continue
 					}
-					if longest, total := f.measureStaleness(resolver, 3*time.Minute); total > maxTotal {
-						t.Errorf("%s, seed %d: stale for %v at once and %v in total, expected at most %v", name, seed, longest, total, maxTotal)
+					if longest, total := (liarCase{name, latency, seed}).measureStaleness(t); total > 0 {
+						t.Errorf("%s, seed %d: stale for %v at once and %v in total, expected never", name, seed, longest, total)
 					}
 				}
 			}
 		})
+	}
+}
+
+// A refusal ends a sync after 3 s, just before the reply to its second hedge. See journal/bugs/names/refusals-end-a-slow-sync.md.
+func TestKnownBugTwoRefusalsMakeAResolverStaleAtTheStartOfALoad(t *testing.T) {
+	t.Parallel()
+	switch _, total := refusalsAtTheStartOfALoad.measureStaleness(t); {
+	case total == 0:
+		t.Error("the resolver was never stale: the bug is fixed, so return this case to TestLiarsCannotHoldAResolverUnderALastingLoad")
+	case total > 1500*time.Millisecond:
+		t.Errorf("the resolver was stale for %v, expected at most 1.5s", total)
+	}
+}
+
+// Two liars that drop syncs must not make a resolver stale, at any phase of its refreshes and with a dial for each hedge.
+func TestHedgesAtLoadedReplicasDoNotMissTheDeadline(t *testing.T) {
+	t.Parallel()
+	for seed := range byte(20) {
+		f := newFixture(t, names.ResolverConfig{})
+		resolver, client := newDialingResolver(f, seed)
+		f.setLoad(loadedLatency)
+		f.clock.RunFor(2*time.Second + time.Duration(seed)*200*time.Millisecond)
+		liarFaults["two are silent"](f, client)
+		if f.clock.RunUntil(10*time.Second, func() bool { return resolver.Status().TTL == 0 }) {
+			t.Errorf("seed %d: the resolver is stale at %v", seed, f.clock.Now())
+		}
 	}
 }
 
@@ -153,7 +190,7 @@ func TestSaturatedClusterGetsFewDialsFromAResolver(t *testing.T) {
 		f.setLoad(latency)
 		client.dialCount = 0
 		f.clock.RunFor(duration)
-		if expected := 8; client.dialCount > expected || len(client.states) > 3 {
+		if expected := 3; client.dialCount > expected || len(client.states) > 3 {
 			t.Errorf("latency %v: %d dials left %d connections, expected at most %d, and 3", latency, client.dialCount, len(client.states), expected)
 		}
 	}

@@ -96,9 +96,12 @@ func TestResolverDoesNotHedgeTheUsualLatencyOfCongestedReplicas(t *testing.T) {
 	for _, replica := range f.Replicas {
 		replica.IsCongested, replica.ReplyDelay = true, 1300*time.Millisecond
 	}
-	f.requireNoRefusal(allWebQuery, time.Minute)
-	if served := f.Replicas[1].Server.Stats().Syncs + f.Replicas[2].Server.Stats().Syncs; served > 2 || f.client.SyncCount > 35 {
-		t.Errorf("resolver sent %d syncs and %d hedges were served, expected at most 35, and the 2 at the start of the load", f.client.SyncCount, served)
+	countHedges := func() uint64 { return f.Replicas[1].Server.Stats().Syncs + f.Replicas[2].Server.Stats().Syncs }
+	f.requireNoRefusal(allWebQuery, names.MaxStaleness)
+	initialCount := countHedges() // The first slow reply could be a liar's.
+	f.requireNoRefusal(allWebQuery, time.Minute-names.MaxStaleness)
+	if laterCount := countHedges() - initialCount; initialCount > 2 || laterCount > 0 || f.client.SyncCount > 35 {
+		t.Errorf("resolver sent %d syncs, %d hedges at the start of the load and %d later, expected at most 35, 2 and 0", f.client.SyncCount, initialCount, laterCount)
 	}
 	f.setDown(true, 1, 2)
 	f.Replicas[2].ReplyDelay = 0

@@ -49,12 +49,12 @@ func TestRaiseOfTheSkewBeforeACorrectionUndoesNoRevocation(t *testing.T) {
 	issue.Lifetime = time.Minute
 	index := h.accept(h.sign("h1", issue), h.signAsAdmins(&schema.RevokeInstance{Name: issue.Name}))
 	h.advanceAge(2 * time.Minute)
-	h.accept(h.signSkew(h.getView().Parameters().MaxClockSkew + time.Second)) // This CRL is the last with index.
+	first := h.accept(h.sign("h1", makeIssue("c", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("c")})) // This CRL is the last with index.
 	later := h.accept(h.sign("h1", makeIssue("b", "")), h.signAsAdmins(&schema.RevokeInstance{Name: makeName("b")}))
-	h.requireRevoked(later)
+	h.requireRevoked(first, later)
 	h.accept(h.signSkew(5 * time.Minute))
 	h.stepClocks(-2 * time.Minute)
-	h.requireRevoked(index, later)
+	h.requireRevoked(index, first, later)
 	h.requireModelAgrees()
 }
 

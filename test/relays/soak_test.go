@@ -64,6 +64,8 @@ type soakHost struct {
 type soakAgent struct {
 	*devcluster.Process
 	directory, ip string
+	// wasCloned is set once a clone has adopted its incarnation, so that it has opened another.
+	wasCloned bool
 }
 
 func TestDNSFollowsRandomFaultsOfProcesses(t *testing.T) {
@@ -175,7 +177,7 @@ func (h *soakHost) startAgent(directory, ip string) *soakAgent {
 	encoded, err := host.Encode()
 	harness.Check(h.t, err)
 	harness.WriteFile(h.t, configPath, strings.ReplaceAll(string(encoded), h.Path(directory)+"/", ""))
-	return &soakAgent{harness.StartProcess(h.t, h.Path(directory, "agent.log"), h.Executable, "agent", "--config", configPath), directory, ip}
+	return &soakAgent{harness.StartProcess(h.t, h.Path(directory, "agent.log"), h.Executable, "agent", "--config", configPath), directory, ip, false}
 }
 
 // queryAddress returns the address of the instance in its service, or false without a fresh answer.
@@ -294,6 +296,7 @@ func (h *soakHost) runClone() {
 	h.requireAnswers("clone", h.drawDuration(20*time.Second), clone.ip)
 	clone.Kill()
 	h.waitForAddress("mark of a clone", markBound, h.current.ip, clone.ip, absent)
+	h.current.wasCloned = true
 }
 
 // runCloneDuringPause resumes the original only when its clone is marked down.
@@ -302,8 +305,12 @@ func (h *soakHost) runCloneDuringPause() {
 	clone := h.startClone()
 	h.waitForAddress("start of a clone in a pause", harness.Timeout, clone.ip, h.current.ip, absent)
 	clone.Kill()
-	// After an earlier clone the original has an incarnation of its own, whose mark may be the later one.
-	h.waitForAddress("mark of a clone in a pause", markBound, absent, clone.ip, h.current.ip)
+	allowed := []string{clone.ip}
+	if h.current.wasCloned { // The mark of the original's own incarnation may be the later one.
+		allowed = append(allowed, h.current.ip)
+	}
+	h.waitForAddress("mark of a clone in a pause", markBound, absent, allowed...)
+	h.current.wasCloned = true
 	h.current.Resume()
 	h.waitForAddress("return after a clone", harness.Timeout, h.current.ip, absent)
 }

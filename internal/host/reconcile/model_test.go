@@ -389,7 +389,14 @@ func (m *model) Watch(scope *sched.Scope, query names.Query, callback func(names
 func (*model) HasRelays() bool { return false }
 
 // SendHeartbeat gets the last rounds before a mark, which reach no member that the forwarder has not.
-func (*model) SendHeartbeat(scope *sched.Scope, _ *schema.Member, _ *protocol.Heartbeat, done func(*protocol.HeartbeatReply)) {
+func (m *model) SendHeartbeat(scope *sched.Scope, _ *schema.Member, _ *protocol.Heartbeat, done func(*protocol.HeartbeatReply)) {
+	isBeforeMark := func(deliveredAt time.Duration) bool {
+		silence := m.Now() - deliveredAt // The host counts from the start of that round.
+		return silence >= heartbeat.Timeout-4*heartbeat.MaxAckDelay && silence <= heartbeat.Timeout+time.Second
+	}
+	if len(m.deliveries) == 0 || !isBeforeMark(m.deliveries[len(m.deliveries)-1]) {
+		m.t.Errorf("a host without relays has chosen a fallback member at %v, after deliveries at %v", m.Now(), m.deliveries)
+	}
 	scope.OnCancel(func() { done(nil) })
 }
 

@@ -269,8 +269,13 @@ func TestSilentClusterGetsOneCallInEachRound(t *testing.T) {
 	c.RunFor(time.Minute)
 	c.stopped, c.roundCount = allMembers, 0
 	const lastRoundCalls = 3 * 2 // Each of the three rounds before Timeout calls f more members.
-	if c.RunFor(5 * time.Minute); len(c.dialed) > c.roundCount+lastRoundCalls || c.roundCount > 75+MaxPromptRetries {
-		t.Errorf("%d rounds have %d calls, expected at most %d rounds with one each", c.roundCount, len(c.dialed), 75+MaxPromptRetries)
+	if c.RunFor(Timeout); len(c.dialed) > c.roundCount+lastRoundCalls {
+		t.Errorf("the %d rounds before Timeout have %d calls, expected one each and %d more", c.roundCount, len(c.dialed), lastRoundCalls)
+	}
+	earlyRoundCount := c.roundCount
+	c.dialed = nil
+	if c.RunFor(5*time.Minute - Timeout); len(c.dialed) > c.roundCount-earlyRoundCount || c.roundCount > 75+MaxPromptRetries {
+		t.Errorf("%d rounds, of which %d precede Timeout, have %d later calls, expected at most %d rounds with one each", c.roundCount, earlyRoundCount, len(c.dialed), 75+MaxPromptRetries)
 	}
 }
 

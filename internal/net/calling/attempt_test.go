@@ -142,6 +142,10 @@ func TestLoadedReplicasGetOneCopyOfTheQueuedRequests(t *testing.T) {
 	f.startRequests(20)
 	f.RunFor(9 * roundTrip)
 	f.expectEqual("optional attempt count", f.sumCounts().optionalCount, 2)
+	f.RunFor(time.Second - f.Now())
+	// Each replica gets one more after each delay that it has stated, and the delays double.
+	f.expectBetween("optional attempt count after 1 s", f.sumCounts().optionalCount, 2, 2*3)
+	f.expectEqual("dial count", f.sumCounts().dialCount, 3)
 }
 
 // No result exposes the silent primary, as during a change of the leader.

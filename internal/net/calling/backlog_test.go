@@ -51,8 +51,8 @@ func TestProxiedBacklogFollowsEachReplicasRate(t *testing.T) {
 }
 
 func TestRelayReturnsSoonOnlyToAReplicaThatHasServedSomeOfItsBacklog(t *testing.T) {
-	for _, hasServed := range []bool{false, true} {
-		f := newConnectedFixture(t)
+	for _, test := range []struct{ hasServed, drainsAtOnce bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		f, hasServed := newConnectedFixture(t), test.hasServed
 		setBehaviour(f.replicas, serveUnderLoad(time.Second))
 		slow := f.replicas[0]
 		slow.behaviour = discardAttempt
@@ -64,10 +64,15 @@ func TestRelayReturnsSoonOnlyToAReplicaThatHasServedSomeOfItsBacklog(t *testing.
 		}
 		f.RunFor(time.Second)
 		setBehaviour(f.replicas[1:], serveEvery(2*time.Millisecond))
+		if test.drainsAtOnce {
+			setBehaviour(f.replicas[1:], serveAfter(commitLatency))
+		}
 		for f.resultCount < 200 && f.Now() < time.Minute {
 			f.RunFor(roundTrip)
 		}
-		f.expectEqual("the slow replica's rank after the backlog", f.getRank(slow), len(f.replicas)-1)
+		if !hasServed || !test.drainsAtOnce { // Otherwise it has served, and holds no backlog at the end of its probation.
+			f.expectEqual("the slow replica's rank after the backlog", f.getRank(slow), len(f.replicas)-1)
+		}
 		f.RunFor(4 * time.Second)
 		if isRestored := f.getRank(slow) == 0; isRestored != hasServed {
 			t.Errorf("the replica has rank %d with hasServed %t, expected rank 0 only if that is true", f.getRank(slow), hasServed)

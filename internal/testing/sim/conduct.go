@@ -100,15 +100,15 @@ func (r *Replica) observeCosignature(size int64) {
 	r.cosignedSize = max(r.cosignedSize, size)
 }
 
-// A signedPlan is a recovery that a replica has signed with a log of logSize.
+// A signedPlan is a recovery that a replica has signed after its cosignature of cosignedSize.
 type signedPlan struct {
 	*schema.RecoveryPlan
-	logSize int64
+	cosignedSize int64
 }
 
 // observePromise records that replica has signed plan.
 func (k *checker) observePromise(replica *Replica, plan *schema.RecoveryPlan) {
-	replica.signedPlans = append(replica.signedPlans, signedPlan{plan, replica.Node.Log().Size()})
+	replica.signedPlans = append(replica.signedPlans, signedPlan{plan, replica.cosignedSize})
 }
 
 // mayComplete reports whether no head shows that a quorum has gone on without signing plan.
@@ -120,11 +120,11 @@ func (k *checker) mayComplete(plan *schema.RecoveryPlan) bool {
 }
 
 // checkVoter checks that a replica keeps its promises, and that after a wipe of its disk it has rotated its key or is named by a later recovery.
-// Despite a promise it may repeat the cosignature of a size that it had executed before.
+// Despite a promise it may send a cosignature again that it had sent before.
 func (k *checker) checkVoter(sender *process, subject string, size int64) {
 	r, chain := sender.replica, sender.node.Chain()
 	for _, plan := range r.signedPlans {
-		if plan.Generation > chain.Generation() && size > plan.logSize && k.mayComplete(plan.RecoveryPlan) {
+		if plan.Generation > chain.Generation() && size > plan.cosignedSize && k.mayComplete(plan.RecoveryPlan) {
 			k.cluster.violate("%s signs a %s in generation %d after it has signed generation %d", r.Name, subject, chain.Generation(), plan.Generation)
 		}
 	}

@@ -119,9 +119,11 @@ func TestPartitionedMemberFetchesNoDroppedBranch(t *testing.T) {
 		callReplicas(&protocol.PrepareRecovery{Kept: schema.NewHeadProof(f.droppedChain.Head)}, partitioned)
 		sendHead(f.droppedChain.Head, partitioned)
 		require(t, cluster.RunFor(time.Second))
-	}
-	if size := partitioned.Node.Log().Size(); size > f.keptSize && readLogGeneration(partitioned) == 0 {
-		t.Fatalf("%s has %d entries of the dropped branch, expected only the %d kept ones", partitioned.Name, size, f.keptSize)
+		size := partitioned.Node.Log().Size()
+		isPadded := size == request.Plan.GetStartSize() && partitioned.branch.plan != nil
+		if generation := partitioned.Node.Chain().Generation(); generation != 1 || size != f.keptSize && !isPadded {
+			t.Fatalf("%s has %d entries in generation %d, expected the %d kept ones or the padded log, in generation 1", partitioned.Name, size, generation, f.keptSize)
+		}
 	}
 	abandoned.Crash()
 	cluster.Network.IsBlocked = nil

@@ -144,12 +144,12 @@ func (r *recoveryRun) runDroppedBranch() error {
 // changeControl submits admin requests that the outage interrupts at any step.
 func (r *recoveryRun) changeControl() {
 	for _, member := range r.listMembers() {
-		if r.drawChance(5) {
+		if r.drawChance(3) {
 			r.administer(&schema.RequireRotation{Member: member.Name})
 		}
 	}
 	switch r.Random.IntN(4) {
-	case 0:
+	case 0, 3:
 		r.administer(&schema.RefreshShares{})
 	case 1:
 		// A replacement keeps the bound on faulty members only if it removes one that takes no part anyway.

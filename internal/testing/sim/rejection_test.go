@@ -10,6 +10,7 @@ import (
 	"github.com/lomafreight/septet/internal/host/submit"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	replicapeers "github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/internal/testing/testutil"
 	"github.com/lomafreight/septet/schema"
@@ -139,7 +140,11 @@ func TestRefusalOfAForwardedRequestSaysSo(t *testing.T) {
 			}).Handle(protocol.Frame{CallID: 1, Message: &protocol.Submit{Request: request.Marshal()}})
 			require(t, cluster.RunFor(100*time.Millisecond))
 			applyFault(t, cluster, workload)
-			require(t, cluster.RunUntil(10*time.Second, "the entry replica refuses the request", func() bool { return refusal != nil }))
+			timeout := time.Second
+			if code == schema.Unavailable {
+				timeout += replicapeers.SilenceTimeout
+			}
+			require(t, cluster.RunUntil(timeout, "the entry replica refuses the request", func() bool { return refusal != nil }))
 			if refusal.Code != code || !protocol.IsForwarded(refusal) {
 				t.Errorf("the refusal is %q, expected %v for a forwarded request", refusal, code)
 			}

@@ -220,7 +220,9 @@ func TestResolverSeldomDialsReplicasDuringAnOutage(t *testing.T) {
 
 // Each relay accepts the request and withholds its outcome.
 func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheReplicasDecline(t *testing.T) {
-	for name, test := range map[string]struct{ floodCount, declinerCount int }{"idle": {}, "busy": {floodCount: 1500}, "declining": {declinerCount: 7}} {
+	for name, test := range map[string]struct{ floodCount, declinerCount int }{
+		"idle": {}, "busy": {floodCount: 1500}, "five decline": {declinerCount: 5}, "all decline": {declinerCount: 7},
+	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, workload := bootWithRelays(t, 0, 0)
 			require(t, workload.Drain(time.Minute))
@@ -230,13 +232,24 @@ func TestCallNearItsDeadlineLeavesTheRelaysUnlessTheReplicasDecline(t *testing.T
 			for _, replica := range cluster.Replicas[:3] {
 				workload.FloodRegistrations(replica, test.floodCount)
 			}
-			claimDialDecision(protocol.DialDeclined, cluster.Replicas[:test.declinerCount]...)
-			var outcome []error
+			decliners := cluster.Replicas[:test.declinerCount]
+			claimDialDecision(protocol.DialDeclined, decliners...)
+			workload.OnReplicaDial = func(address string) {
+				if slices.ContainsFunc(decliners, func(r *Replica) bool { return r.Address == address }) {
+					t.Errorf("the host has dialled %s, which has declined", address)
+				}
+			}
+			isGranted := len(decliners) < len(cluster.Replicas)
+			scope := workload.Lifetime.WithExpectedTimeout(3 * time.Second)
+			if !isGranted {
+				scope = scope.WithTimeout(3 * time.Second)
+			}
+			var outcomes []error
 			request := submit.Request{Build: submit.Fixed(workload.buildIssue("billing", 0))}
-			workload.Submitter.Execute(workload.Lifetime.WithExpectedTimeout(3*time.Second), request, func(_ *submit.Result, err error) { outcome = append(outcome, err) })
-			require(t, cluster.RunFor(3*time.Second))
-			if isDeclined := test.declinerCount > 0; slices.Equal(outcome, []error{nil}) == isDeclined && test.floodCount == 0 || (workload.ReplicaDialCount == 0) != isDeclined {
-				t.Errorf("outcomes are %v after %d dials of replicas, expected a fallback unless the replicas decline", outcome, workload.ReplicaDialCount)
+			workload.Submitter.Execute(scope, request, func(_ *submit.Result, err error) { outcomes = append(outcomes, err) })
+			require(t, cluster.RunFor(3*time.Second+time.Millisecond))
+			if len(outcomes) != 1 || (outcomes[0] == nil) != isGranted || (workload.ReplicaDialCount > 0) != isGranted {
+				t.Errorf("outcomes are %v after %d dials of replicas, expected one, by a fallback unless all replicas decline", outcomes, workload.ReplicaDialCount)
 			}
 		})
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -102,9 +101,6 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 			workload.Crash()
 			if isOutage {
 				crashAll(cluster.Replicas[4:]...)
-				require(t, cluster.RunUntil(10*time.Second, "the other replicas notice the outage", func() bool {
-					return !slices.ContainsFunc(cluster.Replicas[:4], (*Replica).IsServing)
-				}))
 			}
 			for _, r := range cluster.Relays {
 				r.Lie("drop-requests")
@@ -121,6 +117,9 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 				t.Errorf("the host has sent %d datagrams, expected 1 to 48", client.DatagramCount)
 			}
 			require(t, cluster.RunFor(5*time.Minute))
+			if maxCount := 2 * 330 / 5; client.ReplicaDialCount > maxCount {
+				t.Errorf("the host has dialled the liars %d times, expected at most %d: each once in 5 s", client.ReplicaDialCount, maxCount)
+			}
 		})
 	}
 }
