@@ -13,6 +13,7 @@ import (
 	"github.com/lomafreight/septet/internal/names"
 	"github.com/lomafreight/septet/internal/names/heartbeat"
 	"github.com/lomafreight/septet/internal/net/protocol"
+	"github.com/lomafreight/septet/internal/replica/peers"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -99,8 +100,10 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 			}
 			client := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0", Chain: workload.Trust.GetChain(), Head: workload.head})
 			workload.Crash()
-			if isOutage {
+			var noticedAt time.Duration
+			if isOutage { // A replica may grant a dial until it has missed its peers.
 				crashAll(cluster.Replicas[4:]...)
+				noticedAt = cluster.Now() + peers.SilenceTimeout + time.Second
 			}
 			for _, r := range cluster.Relays {
 				r.Lie("drop-requests")
@@ -109,7 +112,7 @@ func TestStalledCallsDialNoReplicaDuringABacklogOrAnOutage(t *testing.T) {
 				client.Submitter.Execute(client.Lifetime, submit.Request{Build: submit.Fixed(workload.buildIssue("billing", number))}, func(*submit.Result, error) {})
 			}
 			client.OnReplicaDial = func(address string) {
-				if address != cluster.Replicas[0].Address && address != cluster.Replicas[1].Address {
+				if cluster.Now() >= noticedAt && address != cluster.Replicas[0].Address && address != cluster.Replicas[1].Address {
 					t.Errorf("the host has dialled the correct replica at %s at %v, expected no dial", address, cluster.Now())
 				}
 			}

@@ -46,7 +46,7 @@ Numbers 1 to 5, 16 and 27 were restored with the fixes of their bugs. Names omit
 | `RelayReturnsSoonOnlyToAReplicaThatHasServedSomeOfItsBacklog` | 04ec2d7c dropped the fast drain. It was wrong only to expect the demotion of a replica that has served and holds nothing. | Both workloads |
 | `IdleLeaderProposesUntilTheQueuedEndpointsAreUpdated` | As strict: it asserts that a backlog occurs. | Kept |
 | `LateMembersCountAHostAfterTheirRestart` | Stricter than the known bug's test: more delays, and a relay that returns nothing. | Kept |
-| `StalledCallsDialNoReplicaDuringABacklogOrAnOutage` | Looser: it waited until the outage was noticed, and had no bound on dials of the liars. | No wait, and one dial of each liar in 5 s. A liar's own grant costs only that liar. |
+| `StalledCallsDialNoReplicaDuringABacklogOrAnOutage` | Looser: it waited until the outage was noticed, and had no bound on dials of the liars. | No wait. A correct replica may be dialled only in the outage's first 4 s, before it can know of it (seed 3 shows that), and each liar once in 5 s. A liar's own grant costs only that liar. |
 | `SilentClusterGetsOneCallInEachRound` | Looser: 6 more calls at any time | Only before `Timeout` |
 | The reconciler's model | Looser: a fallback member at any time | Only in the last rounds before a mark |
 | `ListFollowsRevocationsAndExpiriesInEveryBlock` | As strict: an exact model of the new rule | Kept |
