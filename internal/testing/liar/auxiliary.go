@@ -27,6 +27,7 @@ var auxiliaryBehaviours = map[string]*behaviour{
 	"pad-batches":        {summary: "repeat a request in each proposal, until backups relay only its digest", onSend: (*Liar).padProposal},
 	"pad-some-batches":   {summary: "propose three batches a second that are too long to relay, within the allowance of waste", onTick: (*Liar).proposePaddedBatch},
 	"starve-payloads":    {summary: "let two members fetch each long proposal, and answer them just before they would retry", onSend: (*Liar).starvePayloads},
+	"request-payloads":   {summary: "give each member a long payload for a distant slot, and request it again and again", onPeerTick: (*Liar).requestDistantPayload},
 	"reserve-slots":      {summary: "claim votes in all slots, so that each new view starts with null batches", onSend: forMessage((*Liar).reserveSlots)},
 	"claim-progress":     {summary: "cosign only a size that the log never reaches", onSend: forMessage(claimProgress)},
 	"reset-progress":     {summary: "precede each cosignature with one of size 0, and repeat it", onSend: forMessage((*Liar).resetProgress)},
