@@ -47,7 +47,7 @@ func (a *agent) openConsulRegistry(ctx context.Context) (err error) {
 	nodeName, _ := os.Hostname()
 	a.consulRegistry, err = consul.OpenRegistry(ctx, consul.RegistryConfig{
 		Cluster: a.client, Directory: filepath.Join(a.host.StateDirectory, "consul"), Datacenter: a.host.Datacenter,
-		NodeName: cmp.Or(nodeName, "localhost"), FindAddress: a.findOwnAddress, Logger: a.logger,
+		NodeName: cmp.Or(nodeName, "localhost"), FindAddress: a.findOwnAddress, HasAddress: transport.IsLocalAddress, Logger: a.logger,
 		HostKey: schema.PublicKeyOf(a.hostKey).String(), ReadHostName: a.readHostName,
 	})
 	return err

@@ -118,13 +118,14 @@ func (edit *change) buildRegistration(previous *registration) *registration {
 	next := new(registration)
 	if previous != nil {
 		next.Definition, next.Name, next.Address, next.Host = previous.Definition, previous.Name, previous.Address, previous.Host
+		next.FirstAddress = previous.FirstAddress
 		next.Checks = slices.DeleteFunc(slices.Clone(previous.Checks), func(c *check) bool {
 			isAdded := slices.ContainsFunc(edit.addedChecks, func(d *checkDefinition) bool { return d.ID == c.Definition.ID })
 			return isAdded || edit.replacesChecks || c.Definition.ID == edit.removedCheckID
 		})
 	}
 	if edit.definition != nil {
-		next.Definition, next.Address = *edit.definition, edit.address
+		next.Definition, next.Address, next.FirstAddress = *edit.definition, edit.address, ""
 		if service := edit.definition.getService(); next.Name.Service != service {
 			next.Name = schema.InstanceName{Service: service, Instance: generateInstanceID()}
 		}

@@ -138,9 +138,10 @@ type fixture struct {
 	registry     *Registry
 	handler      http.Handler
 	stopAgent    func()
-	// host takes effect at the next start. The mutex of cluster guards hostAddress.
-	host        hostIdentity
-	hostAddress netip.Addr
+	// host takes effect at the next start. The mutex of cluster guards hostAddress and
+	// otherAddress, which the host has without using it to reach the replicas.
+	host                      hostIdentity
+	hostAddress, otherAddress netip.Addr
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -173,6 +174,10 @@ func (f *fixture) startAgent() {
 		FindAddress: func(context.Context) (address netip.Addr, _ error) {
 			c.update(func() { address = f.hostAddress })
 			return address, nil
+		},
+		HasAddress: func(address netip.Addr) (isLocal bool) {
+			c.update(func() { isLocal = address == f.hostAddress || address == f.otherAddress })
+			return isLocal
 		},
 	}))
 	c.update(func() {

@@ -1,7 +1,9 @@
 package consul
 
 import (
+	"cmp"
 	"context"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -55,7 +57,8 @@ func (r *Registry) editServices(ids []string, edit func(*serviceState)) {
 	}
 }
 
-// updateDefaultAddresses gives the host's address to the services that name none. It keeps the last one while that is unknown.
+// updateDefaultAddresses gives a service that names no address the one that it was registered with while the host has that,
+// and otherwise the host's current one. It changes nothing while that is unknown.
 func (r *Registry) updateDefaultAddresses() {
 	if len(r.listServiceIDs(func(s *registration) bool { return s.Definition.Address == "" })) == 0 {
 		return
@@ -66,9 +69,21 @@ func (r *Registry) updateDefaultAddresses() {
 	if err != nil {
 		return
 	}
-	findChange := func(s *registration) (address string, isChanged bool) {
-		address, err := formatAddress(ip, &s.Definition)
-		return address, err == nil && s.Definition.Address == "" && address != s.Address
+	hasAddress := map[netip.Addr]bool{ip: true}
+	findChange := func(s *registration) (address string, isChanged bool) { // The caller holds the mutex.
+		if s.Definition.Address != "" {
+			return "", false
+		}
+		first, _ := netip.ParseAddrPort(cmp.Or(s.FirstAddress, s.Address)) // An invalid one is not the host's.
+		if _, isKnown := hasAddress[first.Addr()]; !isKnown {
+			hasAddress[first.Addr()] = first.IsValid() && r.HasAddress(first.Addr())
+		}
+		chosen := ip
+		if hasAddress[first.Addr()] {
+			chosen = first.Addr()
+		}
+		address, err := formatAddress(chosen, &s.Definition)
+		return address, err == nil && address != s.Address
 	}
 	ids := r.listServiceIDs(func(s *registration) bool {
 		_, isChanged := findChange(s)
@@ -88,6 +103,7 @@ func (r *Registry) updateDefaultAddresses() {
 			r.Cluster.RemoveInstance(current.Name)
 			current.Name.Instance = generateInstanceID()
 		}
+		current.FirstAddress = cmp.Or(current.FirstAddress, current.Address)
 		current.Address, s.isUnsaved = address, true
 		r.holdInstance(current)
 	})

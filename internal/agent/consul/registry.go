@@ -51,6 +51,8 @@ type RegistryConfig struct {
 	Datacenter, NodeName string
 	// FindAddress returns the host's IP address, for a service that names none.
 	FindAddress func(context.Context) (netip.Addr, error)
+	// HasAddress reports whether the host still has an earlier result of FindAddress. It does not block.
+	HasAddress func(netip.Addr) bool
 	// HostKey is the host's public key. ReadHostName asks the cluster under which name that is enrolled.
 	HostKey      string
 	ReadHostName func(context.Context) (string, error)
@@ -116,7 +118,9 @@ type registration struct {
 	// Name has a random instance ID, since the ID of Definition is unique only on this host.
 	Name    schema.InstanceName
 	Address string
-	Checks  []*check
+	// FirstAddress is the Address that the last registration of Definition has confirmed. It is empty until the host has lost that.
+	FirstAddress string `json:",omitempty"`
+	Checks       []*check
 	// Host has stored the registration. Unless its Key is the Registry's, the cluster is not told of Name, which may be another host's.
 	Host hostIdentity
 

@@ -6,7 +6,7 @@
 
 **Cause.** The default was computed in the call, and stored like an explicit address.
 
-**Fix.** The registry finds the host's address at its start and every 5 s, while a service names none. After a change the service gets a new instance, and the old one is removed.
+**Fix.** The registry finds the host's address at its start and every 5 s, while a service names none. Once the host [has lost the former one](consul-route-change-drops-service.md), the service gets a new instance, and the old one is removed.
 Changing the endpoint in place would have left the former address passing whenever the grant lacks the new one.
 
 **Cost.** One route lookup every 5 s. The instance ID changes with the address.
