@@ -54,9 +54,12 @@ func (s *claimServer) handleTrust(response http.ResponseWriter, request *http.Re
 	// The Workload API gives no SVID of either kind for a state without a credential.
 	unheld := &instance{agent: s.agent, service: &service, lifecycle: failed, startErr: errors.New("its claim is not held")}
 	getState := func() (workloadapi.State, <-chan struct{}) {
-		state, changed := unheld.getWorkloadState()
-		if list := state.RevocationList; list == nil || list.Receipt == nil || state.IsConfirmingList { // The caller's files may be newer.
-			state = workloadapi.State{IsStarting: true}
+		// The channel is read first, so that it reports a confirmation, and the state last, so that the confirmation covers it.
+		_, _, changed := unheld.watchSnapshot()
+		wasConfirmed := s.client.WasListConfirmed()
+		state, _ := unheld.getWorkloadState()
+		if list := state.RevocationList; !wasConfirmed || list == nil || list.Receipt == nil { // The caller's files may be newer than any one replica's.
+			state = workloadapi.State{IsStarting: state.IsConfirmingList, Err: state.Err}
 		}
 		return state, changed
 	}
@@ -69,7 +72,7 @@ func (s *claimServer) handleTrust(response http.ResponseWriter, request *http.Re
 	defer s.trustStreams.CompareAndDelete(key, stream)
 	for stream.ctx.Err() == nil {
 		state, changed := getState()
-		if !state.IsStarting && output.sendFilesAndWait(stream.ctx, map[string][]byte{
+		if state.RevocationList != nil && output.sendFilesAndWait(stream.ctx, map[string][]byte{
 			credentials.BundleFile:         credentials.EncodeCertificate(state.Bundle.ListCertificates()...),
 			credentials.RevocationListFile: s.revocationFiles.encodeList(state.RevocationList),
 		}) != nil {

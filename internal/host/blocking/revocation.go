@@ -26,6 +26,9 @@ func (c *Client) IsConfirmingList() bool {
 	return isConfirming
 }
 
+// WasListConfirmed reports whether a quorum has confirmed a CRL of the client as the latest since its start.
+func (c *Client) WasListConfirmed() bool { return c.core.Revocations.WasConfirmed() }
+
 // GetRevocationList returns a verified CRL that is at most 5 seconds behind the latest committed revocation.
 func (c *Client) GetRevocationList(ctx context.Context) (*revocation.List, error) {
 	return Await(ctx, c, c.core.Revocations.FetchLatest)

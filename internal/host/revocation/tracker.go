@@ -41,9 +41,9 @@ type Config struct {
 	IsRelay bool
 }
 
-// A Tracker keeps the CRL up to date once it is started. GetList, GetState and IsCurrent may be called from any goroutine.
+// A Tracker keeps the CRL up to date once it is started. GetList, GetState, WasConfirmed and IsCurrent may be called from any goroutine.
 type Tracker struct {
-	// Changes is published when the result of GetState has changed.
+	// Changes is published when the result of GetState or WasConfirmed has changed.
 	Changes sched.Event[struct{}]
 
 	env     *env.Env
@@ -90,6 +90,9 @@ func (t *Tracker) GetState() (list *List, isConfirming bool) {
 	return current.list, current.isConfirming()
 }
 
+// WasConfirmed reports whether a quorum has confirmed a held list as the latest. A list that is read after it is at least as recent.
+func (t *Tracker) WasConfirmed() bool { return t.current.Load().wasConfirmed }
+
 // GetCurrentList is GetList, and reports whether a quorum has confirmed that the list is at most 5 seconds behind.
 func (t *Tracker) GetCurrentList() (list *List, isCurrent bool) {
 	index, _ := t.lookUpAnnouncedIndex()
@@ -102,7 +105,7 @@ func (t *Tracker) editSnapshot(edit func(next *snapshot)) {
 	next := *previous
 	edit(&next)
 	t.current.Store(&next)
-	if next.list != previous.list || next.isConfirming() != previous.isConfirming() {
+	if next.list != previous.list || next.isConfirming() != previous.isConfirming() || next.wasConfirmed != previous.wasConfirmed {
 		t.Changes.Publish(struct{}{})
 	}
 }

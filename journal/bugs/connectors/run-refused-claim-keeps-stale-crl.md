@@ -8,7 +8,7 @@
 a limit of the user, and a wait for the host's allowance or an RSA root.
 
 **Fix.** `POST /v1/trust` sends both without a claim. `septet run` calls it from the end of a claim until the next one's first files, so one response writes at a time. The Workload API serves
-bundles from it. It sends nothing before a quorum has confirmed the CRL, or that wait has timed out, as for a claim. `septet run` keeps the last CRL of a trusted root for which a restarted agent has none.
+bundles from it. It sends nothing [before a quorum has confirmed the CRL](run-gets-older-crl.md). `septet run` keeps the last CRL of a trusted root for which a restarted agent has none.
 
 Sending the files before each refusal was rejected: the retries back off to 30 s, and each may log two entries.
 
