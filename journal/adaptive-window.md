@@ -56,8 +56,8 @@ its maximum, so the cost there is the four doublings at the start of a storm. Th
 
 1. The **entry replica** is the one that the client has called; at a light load there are [three](calling-policy.md#the-rules-as-built).
    It verifies the signature and tries the request against its state. Any backlog waits here, unverified, and only a **window** goes
-   to the leader: 256 requests, plus those answered in the last 0.5 s and 18 of the shortest recent round trips, of which early ones count up to twice, and at most 8,192. Nothing can overtake the requests that await
-   execution, so each replica has its part of 7,168 of those, in proportion to its backlog, plus what it answers in twelve of those: 128 to 4,096. A replica that lags its peers has fewer. [burst-windows.md](burst-windows.md) has the reasons.
+   to the leader: 256 requests, plus those answered in the last 0.5 s and 6 to 18 of the shortest recent round trips, by the rate of answers, of which early ones count up to twice, and at most 8,192. Nothing can overtake the requests that await
+   execution, so each replica has its part of 7,168 of those, in proportion to its backlog, plus what it answers in 4 to 12 of those: 128 to 4,096. A replica that lags its peers has fewer. [burst-windows.md](burst-windows.md) has the reasons.
 2. The **leader** verifies the signatures, and serves the windows in turn. Backups verify them before they vote,
    and execution reuses the results. With nothing in flight the leader proposes at once. Otherwise
    it spreads about 6 of its pipeline's 16 slots over the time that a slot takes, so batches grow with load.

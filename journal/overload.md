@@ -85,6 +85,30 @@ The second commit also has other work's cheaper certificates, and was offered ha
 
 With sites really 70 ms apart the window allows 1.76 s, and at 150 ms 3.2 s, so a distant overload loses more commits than this one. That was not measured.
 
+## Where a quiet host waited
+
+Temporary traces at the hosts and replicas showed that the connection and the acknowledgement took under 0.6 s, and the window 1 to 4 s. The rest, up to 11.8 s, was the entry replica's queue.
+
+| Cause | Change |
+|---|---|
+| The first answers of an overload take seconds, in which a host with one request a second collects five, and then nine. It then had the turns of a host with a hundred. | One turn in three goes to the shortest backlog, by the binary logarithm of an account's peak. The reserve is open to one that is two such classes below the next in turn. |
+| The reserve looked only at the first sparse account of the sweep, which could be one that may not use it. | Accounts that have had no backlog come first. The other sparse ones then keep their own turns, without which a second reader showed that they starve. |
+| Late answers lowered the window's limit to 20 with 300 in it, and the reserve was 16 above the limit. | The reserve has its own count. |
+| The window held three times what is in transit, although the replicas had no idle time for that to fill. | That factor grows from 1 to 3 with the replica's rate, up to 2,000 answers a second. A burst at the full size has about 7,000. |
+| A second before its first timeout, each host probed every replica for a quorum: 4,400 handshakes. | A host does not probe if it has verified a commit during the call and in the last 5 s. |
+
+`tools/fleet/measure-hosts h10` with traces, on an idle 32-core machine, three fleets at once and the two builds alternately. Both builds had the second and third change, and an earlier form of the last. Neither had the first, which follows from their traces.
+
+| Factor | Round trip | Commits that reached a caller, % | Quiet host, longest wait in s |
+|---|---|---|---|
+| 3 | 20 ms | 82, 79, 80, 83, 73, 76 | 6.0, 4.1, 8.0, 8.1, 5.5, 12.6 |
+| 1 | 20 ms | 90, 87, 88, 88, 88, 82 | 5.3, 7.7, 6.4, 3.0, 10.0, 12.3 |
+| 3 | 70 ms | 56, 70, 55 | 11.1, 11.8, 13.9 |
+| 1 | 70 ms | 89, 87, 89 | 6.6, 4.3, 5.1 |
+
+With the factor 1, the longest waits all began in the first five seconds, and later ones were mostly 1 to 2 s. The earlier form skipped the probe unless a replica had failed, and lost the explanation of an outage whose survivors accept requests.
+The final code has not been measured at this size, nor has a burst at the full size, whose window now starts smaller. Cost: a burst of hosts with different numbers of requests sweeps the trie once for each class.
+
 ## The rules as built
 
 A replica drops a queued request once every call for it is cancelled or its connection has closed. A connection can cancel only its own calls.
@@ -98,4 +122,5 @@ the resource of the next. A relay does the same by source address. Votes have no
 ## Open
 
 - A host should not dial further replicas while the one that has accepted its requests reports a backlog, and should send its cancellations together.
+- At the start of an overload every host looks quiet and takes the reserve, so a quiet one waits for the first answers. The newest requests go first only after the first drop.
 - A quiet host's request cannot overtake those that are already forwarded.

@@ -41,7 +41,7 @@ func (q *Queue[T]) TrackInteractiveAccounts(now time.Duration, bulkCapacity int)
 // getMaxLimit returns the value up to which a useful ticket raises the account's limit.
 func (a *accountQueue[T]) getMaxLimit() int {
 	interactive := a.queue.getInteractive()
-	if !a.isBulk || len(interactive.addedAt) <= 1 {
+	if !a.isBulk() || len(interactive.addedAt) <= 1 {
 		return maxAccountLimit
 	}
 	if count := max(1, a.queue.countBackloggedAccounts()); len(interactive.addedAt) > count {

@@ -11,6 +11,7 @@ package admission
 import (
 	"cmp"
 	"container/heap"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -37,9 +38,9 @@ const maxRunLength, maxSparseTickets = 32, 8
 type Account string
 
 // A Queue shares a stage of the request path among accounts. One account's values leave by priority,
-// then by deadline. Turns go to the account with the most urgent value, the next sparse one and the next
-// of all, so that neither a host with many urgent requests nor many hosts with few can starve the others.
-// The sparse accounts pool their turns, and use them by position. The zero value is empty.
+// then by deadline. Turns go to the account with the most urgent value, the next of those with the shortest
+// backlogs and the next of all, so that neither a host with many urgent requests nor many hosts with few can starve the others.
+// The sparse accounts pool their turns, and use them by position, but first those that have had no backlog. The zero value is empty.
 type Queue[T any] struct {
 	accounts map[Account]*accountQueue[T]
 	// orders hold the accounts that have queued values.
@@ -86,8 +87,8 @@ type accountQueue[T any] struct {
 	// duplicateCount is that among the queued tickets.
 	duplicateCount int
 	lastTurn       uint64
-	// isBulk is set once the account has had more than initialAccountLimit tickets.
-	isBulk bool
+	// peakTicketCount is the largest number of tickets that the account has had at once.
+	peakTicketCount int
 	// isYielding is set while interactive accounts bound its limit.
 	isYielding bool
 	// While newestFirstCount is above 0, the newest of equally urgent values leaves first. Each Pop lowers it.
@@ -145,11 +146,12 @@ func (q *Queue[T]) PushAt(value T, account Account, priority schema.Priority, de
 		q.accounts[account] = owner
 	}
 	ticket := &Ticket[T]{Value: value, owner: owner, priority: priority, deadline: deadline, position: position, arrival: q.eventCount}
-	owner.applyChange(func() { heap.Push(&owner.queued, ticket) })
-	if !owner.isBulk && ticket.CountAccountTickets() > initialAccountLimit {
-		owner.isBulk = true
+	wasBulk := owner.isBulk()
+	owner.peakTicketCount = max(owner.peakTicketCount, ticket.CountAccountTickets()+1)
+	if !wasBulk && owner.isBulk() {
 		delete(q.getInteractive().addedAt, account) // it must not yield to itself
 	}
+	owner.applyChange(func() { heap.Push(&owner.queued, ticket) })
 	return ticket
 }
 
@@ -163,7 +165,8 @@ func (q *Queue[T]) Pop() *Ticket[T] {
 		if owner.isAtLimit() && q.inFlightCount >= q.getSpareCapacity() {
 			return nil
 		}
-		if q.nextOrder == byTurn && owner.isSparse() {
+		// An account that has had a backlog keeps its turn while others precede it, or a stream of those would starve it.
+		if q.nextOrder == byTurn && owner.isSparse() && owner.isBulk() == q.orders[bySparseness][0].isBulk() {
 			q.eventCount++
 			owner.applyChange(func() { owner.lastTurn = q.eventCount })
 			owner = q.orders[bySparseness][0].accountQueue
@@ -179,8 +182,9 @@ func (q *Queue[T]) popInteractive() *Ticket[T] {
 	if q.queuedCount == 0 {
 		return nil
 	}
-	if owner := q.orders[bySparseness][0].accountQueue; !owner.isBulk && !owner.isAtLimit() {
-		return q.popFrom(owner)
+	owner, next := q.orders[bySparseness][0], q.orders[byTurn][0]
+	if !owner.isAtLimit() && (!owner.isBulk() || owner.getBacklogClass()+1 < next.getBacklogClass()) {
+		return q.popFrom(owner.accountQueue)
 	}
 	return nil
 }
@@ -252,7 +256,7 @@ func (t *Ticket[T]) Release(isUseful bool) {
 	})
 	if len(owner.queued)+owner.inFlightCount == 0 {
 		delete(owner.queue.accounts, owner.account)
-		if !owner.isBulk && isUseful {
+		if !owner.isBulk() && isUseful {
 			owner.queue.getInteractive().addAccount(owner.account)
 		}
 	}
@@ -292,6 +296,12 @@ func (t *Ticket[T]) GetPayer() Payer { return Payer{t.owner.queue.relay, t.owner
 func (t *Ticket[T]) IsInFlight() bool { return t.isInFlight }
 
 func (a *accountQueue[T]) isAtLimit() bool { return a.inFlightCount >= a.limit }
+
+func (a *accountQueue[T]) isBulk() bool { return a.peakTicketCount > initialAccountLimit }
+
+// getBacklogClass returns the binary logarithm of peakTicketCount, rounded up. It does not fall while the account drains, so
+// accounts with similar backlogs advance together.
+func (a *accountQueue[T]) getBacklogClass() int { return bits.Len(uint(a.peakTicketCount - 1)) }
 
 func (a *accountQueue[T]) isSparse() bool { return len(a.queued)+a.inFlightCount <= maxSparseTickets }
 
@@ -347,10 +357,14 @@ func (a *accountQueue[T]) computeKey(order int) (key rankKey) {
 	switch first := a.queued[0]; {
 	case order == byUrgency:
 		key = rankKey{0, int64(first.priority), int64(first.deadline), int64(first.arrival)}
-	case order == bySparseness && a.isSparse():
+	case order == bySparseness && !a.isBulk():
 		key = rankKey{0, 0, int64(first.position), int64(a.lastTurn)}
+	case order == bySparseness && a.isSparse():
+		key = rankKey{0, 1, int64(first.position), int64(a.lastTurn)}
+	case order == bySparseness:
+		key = rankKey{0, int64(a.getBacklogClass()), 0, int64(a.lastTurn)}
 	default:
-		key = rankKey{0, 1, 0, int64(a.lastTurn)}
+		key = rankKey{0, 0, 0, int64(a.lastTurn)}
 	}
 	if a.isAtLimit() {
 		key[0] = 1

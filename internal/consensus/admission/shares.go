@@ -83,7 +83,7 @@ func (s *SharedQueue[T]) Pop() *Ticket[T] {
 	return ticket
 }
 
-// PopInteractive is Pop for the accounts that have no backlog.
+// PopInteractive is Pop for the accounts that have no backlog, or a far shorter one than the account whose turn is next.
 func (s *SharedQueue[T]) PopInteractive() *Ticket[T] { return s.popInTurn((*Queue[T]).popInteractive) }
 
 func (s *SharedQueue[T]) popInTurn(pop func(*Queue[T]) *Ticket[T]) *Ticket[T] {

@@ -16,6 +16,8 @@ import (
 const (
 	quorumProbeLead    = time.Second
 	quorumProbeTimeout = quorumProbeLead * 3 / 4
+	// A commit during the operation proves a quorum for maxCommitAge. In an overload every host would otherwise dial every replica.
+	maxCommitAge = 5 * time.Second
 )
 
 // A quorumProbe tests the members that a stalled request has not asked, so that its error says whether
@@ -29,7 +31,12 @@ type quorumProbe struct {
 // operation has waited for quorumProbeLead by then. The host probes at most once per standbyTimeout.
 func (s *Set) ScheduleQuorumProbe(scope *sched.Scope, wasAsked func(*Peer) bool) {
 	if remaining, hasDeadline := scope.GetRemainingTime(); hasDeadline && remaining >= 2*quorumProbeLead {
-		scope.After(remaining-quorumProbeLead, func() { s.probeMembers(wasAsked) })
+		delay := remaining - quorumProbeLead
+		scope.After(delay, func() {
+			if !s.getCaller().HasResultAfter(s.env.Now() - min(delay, maxCommitAge)) {
+				s.probeMembers(wasAsked)
+			}
+		})
 	}
 }
 

@@ -121,6 +121,11 @@ func (c *Caller[K]) SpendProbe(key K) bool {
 	return true
 }
 
+// HasResultAfter reports whether any redundant call has had a result after the time at.
+func (c *Caller[K]) HasResultAfter(at time.Duration) bool {
+	return slices.ContainsFunc(c.replicas, func(r *replicaState[K]) bool { return r.resultAt > at })
+}
+
 // ReplacePrimary has the effect of an attempt at substitute that overtakes one at primary.
 func (c *Caller[K]) ReplacePrimary(primary, substitute K) {
 	if r := c.findReplica(primary); r != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 func (f *fixture) closeWindow() {
-	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) + interactiveReserve
+	f.frontend.windowRequests, f.frontend.reservedCount = f.frontend.windowLimit.Get(0)+interactiveReserve, interactiveReserve
 }
 
 // Each call costs a reply, and a relayed one a signature, although all of them take one turn.

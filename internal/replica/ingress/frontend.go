@@ -102,9 +102,11 @@ type Frontend struct {
 	unexecutedCost              int
 	// The window also covers executed requests until they are answered, so signing has no backlog.
 	windowRequests int
-	windowLimit    admission.WindowLimit
-	windowTimer    statetimer.Timer
-	stall          stall.Allowance
+	// reservedCount is that of the unanswered submissions with usesReserve.
+	reservedCount int
+	windowLimit   admission.WindowLimit
+	windowTimer   statetimer.Timer
+	stall         stall.Allowance
 
 	estimator  waitEstimator
 	completion completion
@@ -173,6 +175,8 @@ type submission struct {
 
 	timing
 	inWindow, executed bool
+	// usesReserve is set if it has left the queue within interactiveReserve.
+	usesReserve bool
 	// forwardedAt is when it entered the window.
 	forwardedAt time.Duration
 	stageEnds   StageDurations
@@ -256,6 +260,7 @@ func (f *Frontend) finishSubmission(s *submission, reply protocol.Message) {
 	delete(f.submissions, s.Digest)
 	now := f.Scheduler.Now()
 	f.releaseTickets(s, s.executed && !s.isReplay)
+	f.releaseReserve(s)
 	if s.inWindow {
 		delete(f.window, s.Digest)
 		if s.inWindow = false; s.usesRSA() {

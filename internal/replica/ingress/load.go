@@ -22,6 +22,9 @@ const (
 	// It moves in batches, each of which waits for the slowest member of a quorum. So a window holds transitHeadroom
 	// times what is in transit, or that member idles between them.
 	transitHeadroom = 3
+	// That applies from fullHeadroomRate answers a second. A replica that stays far below it lacks processor time,
+	// and a larger window would only hold requests where none is overtaken or dropped.
+	fullHeadroomRate = 2000
 	// Beside many accounts with few requests, those with backlogs share this fraction of that rate.
 	bulkTransitDivisor = 2
 	// maxCountedLoad bounds what a backlog adds to the deadline of the leader monitor.
@@ -45,7 +48,8 @@ func (f *Frontend) countUnexecutedInTransit() int {
 // computeBacklogTime returns what a window allows for roundTripCount round trips. An overload lengthens the measured
 // ones, and must not enlarge the window that causes it.
 func (f *Frontend) computeBacklogTime(roundTripCount int) time.Duration {
-	return time.Duration(transitHeadroom*roundTripCount) * min(f.GetMinRoundTrip(), maxCountedRoundTrip)
+	headroom := min(max(transitHeadroom*f.windowLimit.GetAnswerRate()/fullHeadroomRate, 1), transitHeadroom)
+	return time.Duration(headroom * float64(roundTripCount) * float64(min(f.GetMinRoundTrip(), maxCountedRoundTrip)))
 }
 
 // getNetworkTime returns the part of a request's latency that is due to distance.

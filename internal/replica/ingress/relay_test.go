@@ -122,7 +122,7 @@ func TestBacklogLeavesRoomForOtherHostsAndRelays(t *testing.T) {
 
 func TestQueuedRequestIsDroppedOnlyWithItsLastCallerAndNeverARemoval(t *testing.T) {
 	f := newRelayFixture(t)
-	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) + interactiveReserve
+	f.frontend.windowRequests, f.frontend.reservedCount = f.frontend.windowLimit.Get(0)+interactiveReserve, interactiveReserve
 	first, second := f.frontend.NewClient(getKey("relay-0")), f.frontend.NewClient(getKey("relay-1"))
 	shared := f.signRegister("host-0", 0)
 	removal := f.Source.Sign("host-1", &schema.Deregister{Name: schema.InstanceName{Service: "web", Instance: "stopped"}}).Marshal()
@@ -145,7 +145,7 @@ func TestQueuedRequestIsDroppedOnlyWithItsLastCallerAndNeverARemoval(t *testing.
 
 func TestRequestBehindABacklogIsCheckedOnlyWhenItLeavesTheQueue(t *testing.T) {
 	f := newRelayFixture(t)
-	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) + interactiveReserve
+	f.frontend.windowRequests, f.frontend.reservedCount = f.frontend.windowLimit.Get(0)+interactiveReserve, interactiveReserve
 	relay := f.frontend.NewClient(getKey("relay-0"))
 	f.submitRelayed(relay, 0, "host-0", f.signRegister("host-0", 0))
 	f.Clock.RunFor(time.Millisecond)
@@ -157,7 +157,7 @@ func TestRequestBehindABacklogIsCheckedOnlyWhenItLeavesTheQueue(t *testing.T) {
 	if len(f.replies) != 0 || relay.awaited[2].submission.Verified.Request != nil {
 		t.Fatalf("a queued request was checked, and the replies are %v", f.replies)
 	}
-	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) // Hosts with one request use the reserve.
+	f.frontend.reservedCount = 0 // Hosts with one request use the reserve.
 	f.frontend.fillWindow()
 	f.Clock.RunFor(time.Millisecond)
 	if len(f.forwarded) != 2 || len(f.replies) != 1 || f.frontend.checkingCount+f.frontend.checkingCost != 0 {

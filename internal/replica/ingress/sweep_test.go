@@ -21,7 +21,7 @@ func TestBacklogLeavesInTheOrderOfTheNameTrieAndOlderSweepsFirst(t *testing.T) {
 	}
 	f.Stored.Batches = f.ReplaySource()
 	f.initFrontend()
-	f.frontend.windowRequests = f.frontend.windowLimit.Get(0) + interactiveReserve
+	f.frontend.windowRequests, f.frontend.reservedCount = f.frontend.windowLimit.Get(0)+interactiveReserve, interactiveReserve
 	for step, delay := range []time.Duration{time.Second, maxSweepAge, time.Second, time.Second} {
 		for host := range hostCount {
 			issue := audittest.NewIssue(fmt.Sprintf("s%d-%d", step/2, step*hostCount+host), "i", "")

@@ -18,7 +18,8 @@ import (
 // maxControlInFlight leaves part of the watch quota for the replica's own requests.
 const maxControlInFlight = peermsg.MaxWatchedPerPeer / 2
 
-// An account with few requests may exceed the window by interactiveReserve, so that it does not wait for the next answers.
+// The accounts with few requests may have interactiveReserve requests beyond a full window, so that they wait for no answer.
+// Those are counted separately, since the limit of the window can fall far below its content.
 const interactiveReserve = 16
 
 func (s *submission) getCost() int { return admission.MeasureCost(len(s.Encoded)) }
@@ -72,13 +73,24 @@ func (f *Frontend) fillWindow() {
 
 // popForWindow returns the next submission for a window with freeCount slots, or nil.
 func (f *Frontend) popForWindow(freeCount int) *submission {
-	switch {
-	case freeCount > 0:
+	if freeCount > 0 {
 		return popSubmission(&f.queue)
-	case freeCount > -interactiveReserve:
-		return takeTicket(f.queue.PopInteractive())
-	default:
+	}
+	if f.reservedCount >= interactiveReserve {
 		return nil
+	}
+	s := takeTicket(f.queue.PopInteractive())
+	if s != nil && !s.usesReserve {
+		s.usesReserve = true
+		f.reservedCount++
+	}
+	return s
+}
+
+func (f *Frontend) releaseReserve(s *submission) {
+	if s.usesReserve {
+		s.usesReserve = false
+		f.reservedCount--
 	}
 }
 
@@ -105,6 +117,9 @@ func (f *Frontend) moveToWindow(s *submission) {
 	} else if refusal := f.reserveRSABacklog(s); refusal != nil {
 		f.finishSubmission(s, &protocol.Refused{Refusal: *refusal})
 		return
+	}
+	if s.usesRSA() {
+		f.releaseReserve(s)
 	}
 	s.inWindow, s.forwardedAt, f.window[s.Digest] = true, f.Scheduler.Now(), s
 	switch {

@@ -73,3 +73,40 @@ func TestOverloadThatLengthensRoundTripsDoesNotEnlargeTheWindow(t *testing.T) {
 		t.Errorf("the window's limit is %d under load, expected %d as without", limits[1], limits[0])
 	}
 }
+
+func TestQuietAccountEntersAWindowThatIsFarAboveItsLimit(t *testing.T) {
+	f := newFixture(t)
+	f.frontend.windowRequests = 4 * f.frontend.windowLimit.Get(0)
+	request := f.Source.SignEnroll("host")
+	var submissions []*submission
+	for number := range interactiveReserve + 1 {
+		encoded := fmt.Append(nil, number)
+		own := &waiter{payer: admission.Payer{Account: admission.Account(encoded)}, reply: func(protocol.Message) {}}
+		s := f.frontend.addSubmission(encoded, sha256.Sum256(encoded), own)
+		s.Verified, s.admitted = state.VerifiedRequest{Request: request}, true
+		f.frontend.queueSubmission(s)
+		submissions = append(submissions, s)
+	}
+	for answerCount := range 2 {
+		f.frontend.fillWindow()
+		if expected := interactiveReserve + answerCount; len(f.forwarded) != expected {
+			t.Fatalf("%d requests are forwarded after %d answers, expected %d", len(f.forwarded), answerCount, expected)
+		}
+		f.frontend.finishSubmission(submissions[answerCount], nil)
+	}
+}
+
+func TestWindowHasHeadroomOnlyAtAHighRateOfAnswers(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	for answerRate, expected := range map[int]time.Duration{fullHeadroomRate / 4: roundTrip, 2 * fullHeadroomRate: transitHeadroom * roundTrip} {
+		f := newFixture(t)
+		f.roundTrip = roundTrip
+		for range 5 * answerRate {
+			f.Clock.RunFor(time.Second / time.Duration(answerRate))
+			f.frontend.windowLimit.ObserveAnswer(f.Clock.Now(), roundTrip, f.frontend.computeBacklogTime(roundTripsToAnswer))
+		}
+		if allowed := f.frontend.computeBacklogTime(1); allowed != expected {
+			t.Errorf("at %d answers a second the window allows %v for a round trip, expected %v", answerRate, allowed, expected)
+		}
+	}
+}
