@@ -164,18 +164,6 @@ func TestRevokedDefaultSVIDIsPendingUntilRenewal(t *testing.T) {
 	f.waitForHints("web/a", "ledger/a")
 }
 
-// expectPendingAfterRevocation revokes the certificate of the first instance while renewals fail.
-func (f *workloadFixture) expectPendingAfterRevocation() {
-	f.t.Helper()
-	f.waitForHints("web/a", "ledger/a")
-	f.refuseSubmissions(schema.Unavailable)
-	first := f.agent.instances.listInstances()[0]
-	index := first.getSnapshot().certificate.index
-	f.cluster.Revoke(index)
-	waitUntil(f.t, "the agent has the CRL", func() bool { return first.getSnapshot().revocationList.IsSerialRevoked(index) })
-	f.expectResponse(codes.PermissionDenied)
-}
-
 func TestStoredSVIDThatAReloadAddsIsPendingAfterItsRevocation(t *testing.T) {
 	f := newWorkloadFixture(t)
 	first, second := f.makeServiceWithFiles("web"), makeWorkloadService("ledger")
@@ -183,8 +171,15 @@ func TestStoredSVIDThatAReloadAddsIsPendingAfterItsRevocation(t *testing.T) {
 	waitForFiles(t, f.agent.client, first.Files.Directory, 0)
 	f.stopAgent()
 	f.startAgent(second)
+	f.waitForHints("ledger/a")
+	f.refuseSubmissions(schema.Unavailable) // The restart releases the instance, so the reload requests a new certificate.
 	f.applyReload(first, second)
-	f.expectPendingAfterRevocation()
+	f.waitForHints("web/a", "ledger/a")
+	added := f.agent.instances.listInstances()[0]
+	index := added.getSnapshot().certificate.index
+	f.cluster.Revoke(index)
+	waitUntil(t, "the agent has the CRL", func() bool { return added.getSnapshot().revocationList.IsSerialRevoked(index) })
+	f.expectResponse(codes.PermissionDenied)
 }
 
 func (f *workloadFixture) waitForRejection() {
