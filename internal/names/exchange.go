@@ -208,6 +208,9 @@ func (r *Resolver) handleReply(e *exchange, a *attempt, t *transition, payload [
 	var verified *update
 	var err error
 	r.config.Scheduler.Go(sched.Urgent, func() { verified, err = t.verifyReply(chain, payload) }, func() {
+		if errors.Is(err, errInvalidMirrorUpdate) && !r.closed { // Its verification may have outlasted the attempt.
+			a.demote()
+		}
 		switch {
 		case a.hasEnded:
 		case errors.Is(err, verify.ErrUnknownEpoch) && mayExtendChain:

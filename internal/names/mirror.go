@@ -20,6 +20,9 @@ const maxSteps = 1 << 14
 
 var errBaseNotRetained = schema.Refuse(schema.Superseded, "server does not retain the changes since the mirror's head")
 
+// errInvalidMirrorUpdate marks an update that does not lead to its verified head, which only a faulty server sends.
+var errInvalidMirrorUpdate = errors.New("invalid mirror update")
+
 // A MirrorRequest asks for a mirrorUpdate in place of a delta.
 type MirrorRequest struct {
 	// NeedsPage is set until the mirror is complete. LastKey is then the highest key that it holds, if any.

@@ -49,6 +49,8 @@ type attempt struct {
 	sync        func(payload []byte, reply func([]byte, error))
 	extendChain func(done func(error))
 	finish      func(error)
+	// demote ranks the server last, even after the attempt has ended.
+	demote func()
 	// waitingReply is set during extendChain, which may outlast the attempt and must not retain it then.
 	waitingReply []byte
 }
@@ -78,6 +80,7 @@ func (t tier[K]) bindAttempt(chosen *calling.Attempt[K]) *attempt {
 		sync:        func(payload []byte, reply func([]byte, error)) { t.Sync(server, payload, reply) },
 		extendChain: func(done func(error)) { t.ExtendChain(server, done) },
 		finish:      func(err error) { chosen.Finish(t.getMemberID(server), err) },
+		demote:      func() { t.GetCaller().Demote(server) },
 	}
 }
 

@@ -124,7 +124,9 @@ func (t *transition) applyProofs(chain *verify.Chain, reply *SyncReply, u *updat
 		}
 	}
 	if t.mirror {
-		err = t.applyMirrorUpdate(reply.Delta, u)
+		if err = t.applyMirrorUpdate(reply.Delta, u); err != nil {
+			return fmt.Errorf("%w: %w", errInvalidMirrorUpdate, err)
+		}
 	} else {
 		next.partial, err = t.base.partial.Apply(reply.Delta, next.head.Seal.NameRoot, t.selection)
 	}

@@ -16,8 +16,10 @@ const (
 	PageSize = 1 << 15
 	// A page grows by pageStepSize leaves at a time, which divides PageSize.
 	pageStepSize = 64
-	// MaxChanges bounds the changes of one update of a Mirror, and so the work that a forged one can cause.
+	// MaxChanges bounds the changes of one update of a Mirror, and so the time that a forged one can take.
 	MaxChanges = 1 << 19
+	// maxUnverifiedChanges bounds those for which a Mirror builds nodes before it has checked the root.
+	maxUnverifiedChanges = 1 << 12
 
 	// A change takes changeCost bytes beside its value, for its path. Those that a later step of their update undoes may cost maxExcessCost more than its net changes.
 	changeCost, maxExcessCost = 1 << 10, 512 << 10
@@ -190,48 +192,101 @@ func countKeysUpTo(n trie.Node, last *trie.Key) (count int) {
 // OnStep, unless nil, gets the result of each step of a complete Mirror, which only its own root authenticates. It gets none
 // if most changes cancel, since a liar could make the caller retain any amount of those.
 func (m *Mirror) Apply(steps []*Changes, page *Page, root schema.Hash, onStep func(trie.Trie)) (*Mirror, error) {
-	editor, changeCount := &changeReader{Editor: m.Trie.Edit()}, 0
-	var last *trie.Key
-	var versions []trie.Trie
-	if !m.IsComplete {
-		last = cmp.Or(m.GetLastKey(), new(trie.Key))
-	}
-	if onStep != nil && len(steps) > 1 {
-		editor.costs = map[trie.Key]int{}
-	}
+	changeCount := 0
 	for _, changes := range steps {
-		if changeCount += changes.Count(); changeCount > MaxChanges {
-			return nil, fmt.Errorf("update of a mirror has more than %d changes", MaxChanges)
-		}
-		if err := editor.applyChanges(changes, last); err != nil {
-			return nil, err
-		}
-		if onStep != nil && m.IsComplete {
-			versions = append(versions, editor.Commit())
-		}
+		changeCount += changes.Count()
 	}
-	var rest []restSubtree
 	switch {
+	case changeCount > MaxChanges:
+		return nil, fmt.Errorf("update of a mirror has more than %d changes", MaxChanges)
 	case m.IsComplete != (page == nil):
 		return nil, errors.New("update has a page although the mirror is complete, or none although it is not")
 	case page == nil:
+		page = new(Page)
 	case page.Leaves.Count() > PageSize || len(page.Rest) > 0 && page.Leaves.SetCount < PageSize && (m.PageLength == 0 || len(page.Leaves.Values) < m.PageLength):
 		return nil, fmt.Errorf("page has %d leaves, expected %d unless it is the last", page.Leaves.Count(), PageSize)
-	default:
-		if err := editor.applyChanges(&page.Leaves, nil); err != nil {
+	}
+	if changeCount += page.Leaves.Count(); changeCount > maxUnverifiedChanges {
+		netCount, err := m.verifyUpdate(steps, page, root)
+		if err != nil {
 			return nil, err
 		}
-		rest = page.Rest
+		if changeCount > 2*netCount+maxUnverifiedChanges { // The root does not authenticate the changes that cancel.
+			return m.applyNetChanges(steps, page, root)
+		}
 	}
-	next := &Mirror{Trie: editor.Commit(), IsComplete: len(rest) == 0, Sample: m.Sample}
-	if actual := next.computeRoot(rest); actual != root {
-		return nil, fmt.Errorf("update of a mirror gives root %s, expected %s", actual, root)
+	if onStep == nil || !m.IsComplete {
+		return m.applyNetChanges(steps, page, root)
 	}
-	if !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < int(page.Leaves.SetCount) {
+	return m.applySteps(steps, root, onStep)
+}
+
+// getMaxKey returns the highest key to which the changes of a step apply, or nil if m is complete.
+func (m *Mirror) getMaxKey() *trie.Key {
+	if m.IsComplete {
+		return nil
+	}
+	return cmp.Or(m.GetLastKey(), new(trie.Key))
+}
+
+// verifyUpdate checks that steps and page lead to root, without building the trie. It returns the number of keys that they change.
+func (m *Mirror) verifyUpdate(steps []*Changes, page *Page, root schema.Hash) (netCount int, err error) {
+	hasher := newRootHasher(m.Trie)
+	err = m.visitNetChanges(steps, page, func(key trie.Key, value []byte) {
+		hasher.addChange(key, value)
+		netCount++
+	})
+	if err != nil {
+		return 0, err
+	}
+	return netCount, checkMirrorRoot(hasher.computeRoot(page.Rest), root)
+}
+
+func checkMirrorRoot(actual, expected schema.Hash) error {
+	if actual != expected {
+		return fmt.Errorf("update of a mirror gives root %s, expected %s", actual, expected)
+	}
+	return nil
+}
+
+// applyNetChanges is Apply in one commit, which copies no leaf that the steps have restored.
+func (m *Mirror) applyNetChanges(steps []*Changes, page *Page, root schema.Hash) (*Mirror, error) {
+	var updates []trie.Update
+	err := m.visitNetChanges(steps, page, func(key trie.Key, value []byte) {
+		updates = append(updates, trie.Update{Key: key, Value: bytes.Clone(value)})
+	})
+	if err != nil {
+		return nil, err
+	}
+	next := &Mirror{Trie: m.Trie.Apply(updates), IsComplete: len(page.Rest) == 0, Sample: m.Sample}
+	if err := checkMirrorRoot(newRootHasher(next.Trie).computeRoot(page.Rest), root); err != nil {
+		return nil, err
+	}
+	if last := m.getMaxKey(); !next.IsComplete && next.Trie.Len()-countKeysUpTo(next.Trie.RootNode(), last) < int(page.Leaves.SetCount) {
 		return nil, fmt.Errorf("page adds fewer than its %d keys after %x", page.Leaves.SetCount, *last)
 	}
+	return next, nil
+}
+
+// applySteps is Apply for a complete Mirror, with one commit for each step.
+func (m *Mirror) applySteps(steps []*Changes, root schema.Hash, onStep func(trie.Trie)) (*Mirror, error) {
+	editor := &changeReader{Editor: m.Trie.Edit()}
+	if len(steps) > 1 {
+		editor.costs = map[trie.Key]int{}
+	}
+	versions := make([]trie.Trie, 0, len(steps))
+	for _, changes := range steps {
+		if err := editor.applyChanges(changes); err != nil {
+			return nil, err
+		}
+		versions = append(versions, editor.Commit())
+	}
+	next := &Mirror{Trie: editor.Commit(), IsComplete: true, Sample: m.Sample}
+	if err := checkMirrorRoot(next.Trie.Root(), root); err != nil {
+		return nil, err
+	}
 	if !hasNetCost(m.Trie, next.Trie, editor.supersededCost-maxExcessCost) {
-		return m.Apply(steps, page, root, nil) // One commit copies no leaf that the steps have restored.
+		return m.applyNetChanges(steps, new(Page), root)
 	}
 	for _, version := range versions {
 		onStep(version)
@@ -254,10 +309,9 @@ func hasNetCost(base, next trie.Trie, minCost int) bool {
 	return false
 }
 
-// A changeReader applies the changes of one update, whose values have valueLength bytes so far.
+// A changeReader applies the changes of one update, one step at a time.
 type changeReader struct {
 	*trie.Editor
-	valueLength int
 	// costs, unless nil, has the cost of the last change of each key. supersededCost is that of the earlier ones.
 	costs          map[trie.Key]int
 	supersededCost int
@@ -270,53 +324,19 @@ func (r *changeReader) recordCost(key trie.Key, valueLength int) {
 	}
 }
 
-// applyChanges skips the keys above last, unless that is nil.
-func (r *changeReader) applyChanges(c *Changes, last *trie.Key) (err error) {
-	for _, key := range c.Deleted {
-		r.Delete(key)
-		r.recordCost(key, 0)
-	}
-	var reference, buffer []byte
-	input := c.Values
-	for range c.SetCount {
-		var key trie.Key
-		buffer, key, input, err = nameCodec.AppendUnpacked(buffer[:0], input, reference)
-		if r.valueLength += len(buffer); err != nil || r.valueLength > maxValueLength {
-			return cmp.Or(err, ErrTooLarge)
+func (r *changeReader) applyChanges(c *Changes) error {
+	for _, cursor := range makeCursors(c, nil) {
+		for cursor.readNext() {
+			if cursor.value == nil {
+				r.Delete(cursor.key)
+			} else {
+				r.Set(cursor.key, bytes.Clone(cursor.value))
+			}
+			r.recordCost(cursor.key, len(cursor.value))
 		}
-		if reference = bytes.Clone(buffer); last == nil || bytes.Compare(key[:], last[:]) <= 0 {
-			r.Set(key, reference)
-			r.recordCost(key, len(reference))
+		if cursor.err != nil {
+			return cursor.err
 		}
-	}
-	if len(input) > 0 {
-		return fmt.Errorf("changes have %d trailing bytes", len(input))
 	}
 	return nil
-}
-
-// computeRoot returns the root of the trie that has the leaves of m, followed by rest.
-func (m *Mirror) computeRoot(rest []restSubtree) schema.Hash {
-	if len(rest) == 0 || m.Trie.Len() == 0 {
-		return m.Trie.Root()
-	}
-	var spine []trie.Node
-	n := m.Trie.RootNode()
-	for ; !n.IsLeaf(); n = n.Child(1) {
-		spine = append(spine, n)
-	}
-	last, hash, leafCount := n.Key(), n.Hash(), 1
-	for len(spine)+len(rest) > 0 {
-		left, right := hash, hash
-		var depth int
-		if len(rest) == 0 || len(spine) > 0 && spine[len(spine)-1].Depth() > int(rest[len(rest)-1].depth) {
-			n, spine = spine[len(spine)-1], spine[:len(spine)-1]
-			left, depth, leafCount = n.Child(0).Hash(), n.Depth(), leafCount+n.Child(0).LeafCount()
-		} else {
-			subtree := rest[len(rest)-1]
-			right, depth, leafCount, rest = subtree.hash, int(subtree.depth), leafCount+int(subtree.leafCount), rest[:len(rest)-1]
-		}
-		hash = trie.HashInner(new(trie.NewPrefix(last, depth).First()), depth, leafCount, &left, &right)
-	}
-	return hash
 }

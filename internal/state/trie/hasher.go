@@ -14,6 +14,15 @@ func HashLeaf(key *Key, value []byte) schema.Hash {
 	return sha256.Sum256(appendLeafInput(make([]byte, 0, 256), key, value))
 }
 
+// A LeafHasher computes HashLeaf in a buffer that it reuses, whatever the length of the value.
+type LeafHasher struct{ input []byte }
+
+// HashLeaf is the function of that name.
+func (h *LeafHasher) HashLeaf(key *Key, value []byte) schema.Hash {
+	h.input = appendLeafInput(h.input[:0], key, value)
+	return sha256.Sum256(h.input)
+}
+
 // HashInner returns the hash of an inner node, whose key must be zero after depth bits.
 func HashInner(key *Key, depth, leafCount int, left, right *schema.Hash) schema.Hash {
 	return sha256.Sum256(appendInnerInput(make([]byte, 0, innerInputLength), key, depth, leafCount, left, right))
