@@ -12,7 +12,7 @@ type loggedRoot struct {
 	rsa       rsaIssuer
 	permitted []string
 	signsJWTs bool
-	// An RSA root is active from its activation or its first signature, until another of its kind is.
+	// An RSA root is active from its activation or its first signature, until another is.
 	isActive, isSuperseded bool
 }
 
@@ -75,16 +75,17 @@ func (m rootModel) applyRequest(r *request) error {
 }
 
 // activateRSARoot records that the entry at index shows the root with id as active. A superseded root signs only CRLs.
+// JWT keys have no such order: the author of a request names the key, and may name a retiring one.
 func (m rootModel) activateRSARoot(id, index int64) error {
 	root, isLogged := m[rootID{rsa: id}]
 	if root.isSuperseded {
 		return fmt.Errorf("entry %d uses RSA root %d, which another root has superseded", index, id)
 	}
-	if !isLogged || root.isActive {
+	if !isLogged || root.isActive || root.signsJWTs {
 		return nil
 	}
 	for otherID, other := range m {
-		if other.isActive && other.signsJWTs == root.signsJWTs {
+		if other.isActive {
 			other.isActive, other.isSuperseded = false, true
 			m[otherID] = other
 		}

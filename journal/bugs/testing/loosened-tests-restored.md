@@ -19,7 +19,7 @@ Numbers 1 to 5, 16 and 27 were restored with the fixes of their bugs. Names omit
 | 12 | `RestoreKeepsTheControlRecord`, 4 and 3 members at a time | refused: a change replaces at most 2 | Kept |
 | 13 | Chaos `recovery-with-loss` | [Wrong](chaos-survivors-lag-at-the-loss.md), by reading | Kept. The load goes on during the wait, so the survivors can still lag when they are killed. |
 | 14 | Soak: a paused original's address after its clone's death | Wrong only for an original with an incarnation of its own | Allowed only after an earlier clone |
-| 15 | History: any certified RSA root | It had no stricter form. | A root issues nothing once its successor is activated or has issued. A scheduled retirement is still not modelled. |
+| 15 | History: any certified RSA root | It had no stricter form. | A root issues nothing once its successor is activated or has issued. A first attempt wrongly required that of JWT keys, which sign while retiring. A scheduled retirement is still not modelled. |
 
 ## Limits and timing
 
