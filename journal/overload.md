@@ -109,6 +109,15 @@ Temporary traces at the hosts and replicas showed that the connection and the ac
 With the factor 1, the longest waits all began in the first five seconds, and later ones were mostly 1 to 2 s. The earlier form skipped the probe unless a replica had failed, and lost the explanation of an outage whose survivors accept requests.
 The final code has not been measured at this size, nor has a burst at the full size, whose window now starts smaller. Cost: a burst of hosts with different numbers of requests sweeps the trie once for each class.
 
+The final code ran only at half the size, with 500 hosts, five quiet ones and all replicas on one core, side by side with a build from before these changes. Each cell is old; new.
+**It committed about 40% less in each pair, and I did not find why.** The factor 1 had raised the commits on two cores, so the order by classes is a suspect. The first issuance was equally fast in the first pair, and 22% slower in the others, which had the cores swapped.
+
+| Round trip | Commits | Reached a caller | Quiet host, longest wait |
+|---|---|---|---|
+| 20 ms | 24,934; 15,343 | 83%; 76% | 6.8; 5.9 s |
+| 20 ms | 36,771; 21,431 | 85%; 83% | 5.8; 5.1 s |
+| 70 ms | 30,981; 19,521 | 74%; 83% | 12.6; 4.4 s |
+
 ## The rules as built
 
 A replica drops a queued request once every call for it is cancelled or its connection has closed. A connection can cancel only its own calls.
