@@ -101,8 +101,8 @@ func (r *Registry) updateDefaultAddresses() {
 		// The previous endpoint would stay in its instance if the cluster refused the new address.
 		if r.isOwn(current) {
 			r.Cluster.RemoveInstance(current.Name)
-			current.Name.Instance = generateInstanceID()
 		}
+		current.Name.Instance = generateInstanceID()
 		current.FirstAddress = cmp.Or(current.FirstAddress, current.Address)
 		current.Address, s.isUnsaved = address, true
 		r.holdInstance(current)
