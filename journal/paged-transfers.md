@@ -51,7 +51,7 @@ Each sync verifies the new page and keeps the earlier ones current, at any serve
 A resolver does not know the size of a name before its first reply. So a server whose delta would exceed 256 KiB selects only the samples of the added names, and says so. It may not once the resolver holds a sample, so a liar
 gains one sync. If replicas of 717bba9d refuse a reply for its length, the resolver asks for samples first for 10 minutes.
 
-Without a base, a reply holds the whole selection. After 15 s without a sync, a resolver therefore restarts with 128 KiB of its names, unless the replicas have been refusing for lack of a quorum, whose head stays. The number of names that one sync
+Without a base, a reply holds the whole selection. After 15 s without a sync, a resolver therefore restarts with 128 KiB of its names, unless the replicas have been refusing for lack of a quorum, whose head stays. [A selection of up to 512 KiB is first tried whole.](bugs/names/restart-loads-slow-server.md) The number of names that one sync
 adds then grows from 8 to 255, and halves after a long and slow reply.
 
 | Option | Why it lost |
@@ -60,7 +60,7 @@ adds then grows from 8 to 255, and halves after a long and slow reply.
 | Refuse a long reply, and let the resolver divide it | A refusal cannot be verified, so each large name would send its host to the replicas. |
 | Evict the 256 largest names after a pause | 4,000 small names still take 2.6 MB, or 10 s at 2 Mbit/s. |
 
-**Costs.** A name of over 256 KiB takes at least five syncs, and comes at 5 MB a second at most. A resolver that was away for 15 s loses most of its cache.
+**Costs.** A name of over 256 KiB takes at least five syncs, and comes at 5 MB a second at most. A resolver that was away for 15 s loses most of a long cache.
 
 **Wrong guesses.** On real processes behind relays, 9 MB had not arrived after 75 s and 19 MB: a lookup that has waited for 2 s sends each sync to the replicas too. Lookups that wait for pages no longer do.
 I also expected deferral to bound every reply. But 255 small names are their own samples, and took 640 kB. Hence the limit on their number.

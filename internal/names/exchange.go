@@ -270,6 +270,9 @@ func (r *Resolver) completeExchange(e *exchange, winner *attempt, verified *upda
 	}
 	r.mustReduce = e.isLinkTooSlow(verified, r.lastLatency)
 	r.mustRestart, r.hasSyncFailed = r.mustRestart && e.nonce == nil, false
+	if !e.mayLackBase() {
+		r.wholeSelectionDeadline = 0
+	}
 	if e.pageLength > 0 { // It stays within the server's limit on bytes a second.
 		r.nextSyncAt = max(r.nextSyncAt, e.startedAt+2*byteCost*time.Duration(verified.replyLength))
 	}

@@ -108,6 +108,8 @@ type Resolver struct {
 	mustReduce bool
 	// mustRestart is set if the last sync exceeded a reply without any addition, and hasSyncFailed if it failed at all.
 	mustRestart, hasSyncFailed bool
+	// wholeSelectionDeadline is 0 unless a sync has lacked a base since the last reply to one that had it.
+	wholeSelectionDeadline time.Duration
 	// hasFillTimedOut is set once no server has supplied a page of the mirror in time.
 	hasFillTimedOut bool
 	// Until samplesFirstUntil, each query with All is a partial name first.

@@ -2,6 +2,7 @@ package names_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,5 +73,73 @@ func (r refusingTransport) Sync(member schema.MemberID, payload []byte, reply fu
 		r.clock.After(time.Millisecond, func() { reply(nil, schema.Refuse(schema.Unavailable, "no quorum")) })
 	} else {
 		r.Client.Sync(member, payload, reply)
+	}
+}
+
+// watchServices commits endpoints and watches their services. The result reports whether all have a fresh answer.
+func (f *fixture) watchServices(endpoints []schema.Endpoint) (hasAllAnswers func() bool) {
+	f.Commit(endpoints...)
+	var queries []names.Query
+	for _, endpoint := range slices.CompactFunc(slices.Clone(endpoints), func(a, b schema.Endpoint) bool { return a.Service == b.Service }) {
+		queries = append(queries, names.Query{Service: endpoint.Service})
+		testutil.Must(f.resolver.Watch(names.Query{Service: endpoint.Service}, func(names.Answer, error) {}))
+	}
+	f.clock.RunFor(5 * time.Second)
+	return func() bool {
+		return !slices.ContainsFunc(queries, func(query names.Query) bool {
+			_, err := f.resolver.Lookup(query)
+			return err != nil
+		})
+	}
+}
+
+// outlastRetention partitions the resolver until no server has its version.
+func (f *fixture) outlastRetention() {
+	f.client.IsPartitioned = true
+	f.Commit(namestest.MakeEndpoints(fmt.Sprint("unrelated", f.Log.Head.Size), 1)...)
+	f.clock.RunFor(20 * time.Second)
+	f.client.IsPartitioned = false
+}
+
+func TestResolverReturnsToASlowServerInOneSync(t *testing.T) {
+	t.Parallel()
+	for _, serviceCount := range []int{100, 400} {
+		f := newFixture(t, names.ResolverConfig{})
+		hasAllAnswers := f.watchServices(namestest.MakeServices(serviceCount, 32))
+		for _, replica := range f.Replicas {
+			replica.ReplyDelay = time.Second
+		}
+		for absence := range 3 {
+			f.outlastRetention()
+			if !f.clock.RunUntil(15*time.Second, func() bool { return f.resolver.Status().TTL > 0 }) || !hasAllAnswers() {
+				t.Fatalf("after absence %d, the first fresh head lacks some of %d names: %+v", absence, serviceCount, f.resolver.Status())
+			}
+			f.clock.RunFor(5 * time.Second)
+		}
+	}
+}
+
+// The selection is just short enough to be tried as a whole.
+func TestWholeSelectionDoesNotKeepASlowLinkStale(t *testing.T) {
+	t.Parallel()
+	for linkRate, timeout := range map[int]time.Duration{slowLinkRate: 15 * time.Second, slowLinkRate / 4: 90 * time.Second} {
+		f := newFixture(t, names.ResolverConfig{})
+		var endpoints []schema.Endpoint
+		for service := range 56 {
+			endpoints = append(endpoints, makeLongEndpoints(fmt.Sprint("s", service), 32)...)
+		}
+		f.watchServices(endpoints)
+		f.client.LinkRate = linkRate
+		f.outlastRetention()
+		returnedAt, freshSince := f.clock.Now(), f.clock.Now()
+		for ; f.clock.Now() < freshSince+30*time.Second; f.clock.RunFor(100 * time.Millisecond) {
+			if f.resolver.Status().TTL == 0 {
+				freshSince = f.clock.Now()
+			}
+			if freshSince > returnedAt+timeout {
+				t.Fatalf("at %d bytes a second, the resolver is stale %v after its return", linkRate, timeout)
+			}
+		}
+		t.Logf("at %d bytes a second, the resolver stays fresh from %v after its return", linkRate, freshSince-returnedAt)
 	}
 }

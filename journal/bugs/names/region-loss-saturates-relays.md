@@ -34,15 +34,7 @@ The rule that a saturated server takes no further resolver starts at 2,048 sessi
 The last rule failed because slow rounds make the relay's own resolvers repeat their selections, and stale ones return without a base, so both had to be exempt.
 None of these is in the code. Even without any hedge, a thread serves about 350 such resolvers, so no admission rule suffices.
 
-**The restart after 15 s adds load.** The later commit has [that restart](../../paged-transfers.md#names). In virtual time, one resolver returned after 20 s to replicas that take 1 s for a reply:
-
-| Names of 32 endpoints | Syncs, bytes and time until all are answered | With the restart disabled |
-|---|---|---|
-| 100 | 3, 50 kB, 3.6 s | 1, 46 kB, 1.5 s |
-| 400 | 8, 191 kB, 8.6 s | 1, 170 kB, 1.3 s |
-
-Its estimate is about three times the reply's length, so even 46 kB restart. From the code, it also counts from the start of the last sync, so it can drop a base that a slow
-relay still has, and it spells out its selection, which a saturated relay refuses. How much of the 824,000 that explains is not measured.
+On that later commit, [the restart after 15 s added load](restart-loads-slow-server.md). That is fixed for caches of this size. How much of the 824,000 it explains is not measured.
 
 **What might.** The cost is in the format: each of a resolver's 100 services changes in every sync, and so does every hash beside their paths.
 [A filter of marked hosts in the resolvers](../../region-loss.md#options) would let the leaves move slowly afterwards. It needs a new signed structure.
