@@ -54,6 +54,7 @@ stopped comparing every head once a service with 2,048 leaves of options had a l
 | The 16 batches after it | a sixteenth of its leases each | [Its endpoints must leave DNS within 5 s.](bugs/endpoints/revoked-host-stays-in-dns.md) |
 | A batch with a revocation | hashes the CRL | It is one signed structure. |
 | A request that changes a layout | up to 48 endpoints | Many removals in one batch can each do that, in as many services of exactly that size. The bucket bounds repetition. |
+| The first turn of a marked incarnation, and a revocation | sorts its instances | [Neighbouring leaves cost less than half as much.](bugs/endpoints/tagged-endpoints-leave-late.md) |
 | The first change of a large name's layout | sorts its keys, in memory | The result is kept while the name has a withdrawn endpoint. |
 | Stale timers of renewed leases | one read each, in the batch whose age passes them | A restored replica lacks them, so no rule can count them. They fall due at the rate at which they were issued. |
 | The raise to version 5 | a pass over the services' counts, and a leaf for each member that is down | It happens once. |

@@ -46,13 +46,15 @@ type queueRun struct {
 // A queuedUpdate record is an element of the queue.
 type queuedUpdate struct {
 	Index uint32
-	// First is the lowest key of a registration that has yet to be visited.
-	First trie.Key
+	// First is the lowest key of a registration that has yet to be visited. If IsInLeafOrder is set, that is the nametrie.Key of its instance.
+	First         trie.Key
+	IsInLeafOrder bool
 }
 
 func (u *queuedUpdate) Wire(c *wire.Codec) {
 	wire.Uint32(c, &u.Index)
 	c.Fixed(u.First[:])
+	wire.Extension(c, &u.IsInLeafOrder, (*wire.Codec).Bool)
 }
 
 // makeQueueKey returns a key that sorts by position, and then by index.
@@ -64,23 +66,29 @@ func makeQueueKey(record *registry.Incarnation) trie.Key {
 
 // queueEndpoints schedules an update of all endpoints of record, which the caller then stores.
 func (t *transaction) queueEndpoints(record *registry.Incarnation) {
-	t.queueEndpointsFrom(record, trie.Key{})
+	t.storeQueuedUpdate(record, &queuedUpdate{Index: record.Index})
 }
 
-func (t *transaction) queueEndpointsFrom(record *registry.Incarnation, first trie.Key) {
+func (t *transaction) storeQueuedUpdate(record *registry.Incarnation, update *queuedUpdate) {
 	t.records.Delete(makeQueueKey(record))
 	record.QueuePosition = t.getNextIndex()
-	t.storeRecord(makeQueueKey(record), &queuedUpdate{record.Index, first})
+	t.storeRecord(makeQueueKey(record), update)
 }
 
-func (t *transaction) requeueEndpoints(record *registry.Incarnation, first trie.Key) {
-	t.queueEndpointsFrom(record, first)
+func (t *transaction) requeueEndpoints(record *registry.Incarnation, update *queuedUpdate, first trie.Key) {
+	t.storeQueuedUpdate(record, &queuedUpdate{record.Index, first, update.IsInLeafOrder})
 	t.storeRecord(registry.MakeIncarnationKey(record.Index), record)
 }
 
-// HasQueuedEndpoints reports whether the next batch has endpoints to update, even if it has no request.
+func (t *transaction) dequeueEndpoints(record *registry.Incarnation) {
+	t.records.Delete(makeQueueKey(record))
+	delete(t.indexes.sortedRegistrations, record.Index)
+}
+
+// HasQueuedEndpoints reports whether the next batch has endpoints to update, even if it has no request. A restored View
+// omits the overdue leases, which the next batch finds again.
 func (v *View) HasQueuedEndpoints() bool {
-	return v.records.Count(kindQueuedUpdate.prefix())+v.records.Count(kindTransition.prefix())+v.records.Count(kindRevokedHost.prefix()) > 0
+	return v.hasLapseBacklog || v.records.Count(kindQueuedUpdate.prefix())+v.records.Count(kindTransition.prefix())+v.records.Count(kindRevokedHost.prefix()) > 0
 }
 
 // updateQueuedEndpoints returns what remains of budget.
@@ -98,7 +106,7 @@ func (t *transaction) updateQueuedEndpoints(budget int) int {
 		}
 		for clear(run.sharedReadCounts); len(updates) > 0 && budget > 0; updates = updates[1:] {
 			record, _ := loadIncarnation(t.records, updates[0].Index)
-			cost := t.runTurn(record, updates[0].First, budget, &run)
+			cost := t.runTurn(record, updates[0], budget, &run)
 			if record.Status == registry.Live && t.rules.ChargesEndpointUpdates {
 				run.requestedCosts[record.Host] += cost
 			}
@@ -122,18 +130,21 @@ func (t *transaction) chargeEndpointUpdates(hostName string, openingCount int) {
 	t.storeHost(owner)
 }
 
-// runTurn updates the endpoints of record from the key first on, and returns the part of budget that it has used.
-func (t *transaction) runTurn(record *registry.Incarnation, first trie.Key, budget int, run *queueRun) (cost int) {
+// runTurn updates the endpoints of record from update.First on, and returns the part of budget that it has used.
+func (t *transaction) runTurn(record *registry.Incarnation, update *queuedUpdate, budget int, run *queueRun) (cost int) {
 	sharedReadCount := run.sharedReadCounts[record.Host]
 	if sharedReadCount >= sharedReadsPerScan {
-		return t.deferTurn(record, first, run)
+		return t.deferTurn(record, update, run)
+	}
+	if update.First == (trie.Key{}) { // A deferred turn costs too little for a sort.
+		update.IsInLeafOrder = record.Status == registry.Down && t.rules.BoundsEndpointWork
 	}
 	var keys, instanceKeys []trie.Key
-	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(record.Index), first) {
+	for key, instanceKey := range t.scanQueuedRegistrations(update) {
 		if keys = append(keys, key); len(keys) > registrationsPerTurn {
 			break
 		}
-		instanceKeys = append(instanceKeys, makeInstanceKey(decodeRecord[registry.Registration](value).Name))
+		instanceKeys = append(instanceKeys, instanceKey)
 	}
 	owner, _ := loadHost(t.records, record.Host)
 	visitedCount, rewrittenLeafCount := 0, 0
@@ -168,9 +179,9 @@ func (t *transaction) runTurn(record *registry.Incarnation, first trie.Key, budg
 	t.updatedEndpointCount += visitedCount
 	workcount.Add(workcount.EndpointUpdate, visitedCount)
 	if visitedCount < len(keys) {
-		t.requeueEndpoints(record, keys[visitedCount])
+		t.requeueEndpoints(record, update, keys[visitedCount])
 	} else {
-		t.records.Delete(makeQueueKey(record))
+		t.dequeueEndpoints(record)
 	}
 	if record.Status == registry.Live && !t.rules.BoundsEndpointWork { // the host has requested this turn
 		t.chargeOperations(owner, rewrittenLeafCount)
@@ -179,19 +190,19 @@ func (t *transaction) runTurn(record *registry.Incarnation, first trie.Key, budg
 }
 
 // deferTurn moves record to the end of the queue, past the instances that the batch has visited. It returns its cost.
-func (t *transaction) deferTurn(record *registry.Incarnation, first trie.Key, run *queueRun) (cost int) {
+func (t *transaction) deferTurn(record *registry.Incarnation, update *queuedUpdate, run *queueRun) (cost int) {
 	if !t.rules.VisitsInstancesOncePerBatch {
-		t.requeueEndpoints(record, first)
+		t.requeueEndpoints(record, update, update.First)
 		return deferralCost
 	}
-	for key, value := range t.records.ScanFrom(registry.GetRegistrationPrefix(record.Index), first) {
-		if cost == registrationsPerTurn || !run.visitedInstances[makeInstanceKey(decodeRecord[registry.Registration](value).Name)] {
-			t.requeueEndpoints(record, key)
+	for key, instanceKey := range t.scanQueuedRegistrations(update) {
+		if cost == registrationsPerTurn || !run.visitedInstances[instanceKey] {
+			t.requeueEndpoints(record, update, key)
 			return cost + deferralCost
 		}
 		cost++
 	}
-	t.records.Delete(makeQueueKey(record))
+	t.dequeueEndpoints(record)
 	return cost + deferralCost
 }
 

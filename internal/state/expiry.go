@@ -67,6 +67,7 @@ func (t *transaction) expireRecords() {
 		leafBudget -= t.countLeafCost()
 		budget--
 	}
+	t.hasLapseBacklog = leafBudget <= 0 && t.rules.BoundsEndpointWork
 }
 
 // expireRecord deletes a record whose deadline has passed, or gives it a later deadline.

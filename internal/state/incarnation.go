@@ -265,7 +265,7 @@ func (t *transaction) settleIncarnations() {
 		switch {
 		case record.Status == registry.Down && t.records.Count(registry.GetRegistrationPrefix(index)) == 0:
 			t.unlinkIncarnation(record)
-			t.records.Delete(makeQueueKey(record))
+			t.dequeueEndpoints(record)
 			t.records.Delete(registry.MakeIncarnationKey(index))
 			t.freeIndex(record.Datacenter, index)
 		case t.changedIncarnations[index]:

@@ -29,8 +29,10 @@ type indexes struct {
 	// owned has the keys of the instances of each host, all with statusUp.
 	owned     map[nameDigest]keyList
 	ownedKeys keyStore
-	// revokedLeases caches, by revoked host, a sorted superset of its remaining keys.
+	// revokedLeases caches, by revoked host, a superset of its remaining keys, in the order of sortLeases.
 	revokedLeases map[string][]trie.Key
+	// sortedRegistrations caches, by the index of a queued incarnation, a superset of its registrations.
+	sortedRegistrations map[uint32][]sortedInstance
 
 	*recordCache
 	services       serviceIndex
@@ -51,7 +53,7 @@ type ownershipChange struct {
 
 func newIndexes() *indexes {
 	return &indexes{
-		owned: map[nameDigest]keyList{}, revokedLeases: map[string][]trie.Key{}, recordCache: newRecordCache(),
+		owned: map[nameDigest]keyList{}, revokedLeases: map[string][]trie.Key{}, sortedRegistrations: map[uint32][]sortedInstance{}, recordCache: newRecordCache(),
 		services: serviceIndex{byDigest: map[nameDigest]indexedService{}, sorted: map[nameDigest]*sortedKeys{}},
 	}
 }
@@ -155,6 +157,7 @@ func (x *indexes) rollBack() {
 	}
 	x.services.rollBack()
 	clear(x.revokedLeases)
+	clear(x.sortedRegistrations)
 	x.minRequestExpiry = 0
 	x.removeAll()
 	x.commit()

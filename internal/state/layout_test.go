@@ -139,6 +139,21 @@ func TestLapsesOfManyLeavesMatchTheIndependentModel(t *testing.T) {
 	h.requireModelAgrees()
 }
 
+// An idle leader otherwise proposes one batch in each HeartbeatInterval.
+func TestOverdueLeasesCountAsQueuedEndpoints(t *testing.T) {
+	t.Parallel()
+	const instanceCount = 400
+	h := newServingHarness(t)
+	h.accept(h.startProcess("h1", "agent").signTaggedIssues("i", instanceCount, schema.MaxTags)...)
+	for h.countMembers("web-shop") == instanceCount {
+		h.advanceAge(time.Second)
+	}
+	requireEqual(t, "existence of overdue leases", h.countMembers("web-shop") > 0, true)
+	h.drainQueues()
+	requireEqual(t, "members after the backlog", h.countMembers("web-shop"), 0)
+	h.requireModelAgrees()
+}
+
 func TestReturnFromAMarkUsesNoQuota(t *testing.T) {
 	t.Parallel()
 	h := newServingHarness(t)

@@ -82,6 +82,7 @@ func (t *transaction) storeRegistration(target *instance, lease *registrationLea
 	default:
 		lease.Kind = healthyAddress
 	}
+	delete(t.indexes.sortedRegistrations, lease.Index)
 	t.storeRecord(registry.MakeRegistrationKey(lease.Index, target.key), &registry.Registration{Name: target.Name, Address: address, Options: options})
 }
 

@@ -30,11 +30,11 @@ func (r *revokedHost) Wire(c *wire.Codec) {
 	wire.Uint32(c, &r.MinLeaseCount)
 }
 
-// endRevokedLeases ends minCount of the revoked host hostName, in key order, and more while the batch has budget for them.
+// endRevokedLeases ends minCount of the revoked host hostName, in the order of sortLeases, and more while the batch has budget for them.
 func (t *transaction) endRevokedLeases(hostName string, minCount int) {
 	keys, isListed := t.indexes.revokedLeases[hostName]
 	if !isListed {
-		keys = t.indexes.listOwned(hostName)
+		keys = t.sortLeases(t.indexes.listOwned(hostName))
 	}
 	for ; len(keys) > 0; keys = keys[1:] {
 		value, found := t.records.Get(keys[0])

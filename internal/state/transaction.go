@@ -55,6 +55,8 @@ type transaction struct {
 	work endpointWork
 	// addedLeafCount is the net number of leaves that the batch has added to the endpoints.
 	addedLeafCount int
+	// hasLapseBacklog is set if the expiries have used up their budget of leaves.
+	hasLapseBacklog bool
 	// revokedLeaseCost is the part of endpointBudget that the leases of revoked hosts have used.
 	revokedLeaseCost int
 	// revocationRefusals has, by request ID, those that have read the leases of a host. A further copy in the batch gets the same.
@@ -182,6 +184,7 @@ func (t *transaction) buildView() *View {
 		origin: t.base.origin, seal: t.seal, logSize: t.getNextIndex() + 1, endpointCount: t.indexes.services.endpointCount,
 		cluster: t.cluster, ceremony: t.ceremony, publication: t.publication, revokedIndexes: t.revokedIndexes, recentRequests: t.indexes.recentRequests,
 		unrequestedChangeCount: t.base.unrequestedChangeCount + int64(t.unrequestedChangeCount), hasUnloggedControl: t.hasUnloggedControl,
+		hasLapseBacklog: t.hasLapseBacklog,
 	}
 }
 

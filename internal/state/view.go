@@ -23,9 +23,9 @@ type View struct {
 	ceremony *ceremony
 	// publication is derived once, and shared by the Views that have it.
 	publication *Publication
-	// revokedIndexes and hasUnloggedControl describe the batch, and are no part of the state.
-	revokedIndexes     []int64
-	hasUnloggedControl bool
+	// revokedIndexes, hasUnloggedControl and hasLapseBacklog describe the batch, and are no part of the state.
+	revokedIndexes                      []int64
+	hasUnloggedControl, hasLapseBacklog bool
 	// unrequestedChangeCount is no part of the state. See CountUnrequestedChanges.
 	unrequestedChangeCount int64
 	// recentRequests is no part of the state either, and is empty in a restored View.

@@ -17,6 +17,20 @@ type queuedUpdate struct {
 	position int64
 	// first is the lowest order of a lease that has yet to be visited.
 	first []byte
+	// isInLeafOrder is set by the first turn of an incarnation that is down, from state version 5 on.
+	isInLeafOrder bool
+}
+
+func (u *queuedUpdate) getOrder(l *lease) []byte {
+	if u.isInLeafOrder {
+		return l.leafOrder
+	}
+	return l.order
+}
+
+func computeLeafOrder(name instanceName) []byte {
+	serviceHash, instanceHash := sha256.Sum256([]byte(name.service)), sha256.Sum256([]byte(name.instance))
+	return slices.Concat(serviceHash[:16], instanceHash[:16])
 }
 
 func computeLeaseOrder(name instanceName) []byte {
@@ -43,12 +57,16 @@ func (m *nameModel) updateQueuedEndpoints(sealIndex int64) int {
 // runTurn updates the next endpoints of owner, and returns the part of budget that it has used. Visited has the shared
 // leases that the slot has updated.
 func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, visited map[*lease]bool) (cost int) {
-	leases := slices.DeleteFunc(slices.Collect(maps.Keys(owner.leases)), func(l *lease) bool { return bytes.Compare(l.order, m.queue[owner].first) < 0 })
-	slices.SortFunc(leases, func(a, b *lease) int { return bytes.Compare(a.order, b.order) })
+	update := m.queue[owner]
+	if update.first == nil {
+		update.isInLeafOrder = owner.isDown && m.slotStateVersion >= 5
+	}
+	leases := slices.DeleteFunc(slices.Collect(maps.Keys(owner.leases)), func(l *lease) bool { return bytes.Compare(update.getOrder(l), update.first) < 0 })
+	slices.SortFunc(leases, func(a, b *lease) int { return bytes.Compare(update.getOrder(a), update.getOrder(b)) })
 	delete(m.queue, owner)
 	for visitedCount, l := range leases {
 		if visitedCount == registrationsPerTurn || cost >= budget {
-			m.queue[owner] = queuedUpdate{sealIndex, l.order}
+			m.queue[owner] = queuedUpdate{sealIndex, update.getOrder(l), update.isInLeafOrder}
 			break
 		}
 		if visited[l] {
@@ -93,7 +111,7 @@ const maxRevocationSteps = 16
 // endRevokedLeases ends minCount of revoked, which may be nil, and more while the slot has budget for them.
 func (m *nameModel) endRevokedLeases(revoked *host, minCount int) {
 	leases := m.listLeases(revoked)
-	slices.SortFunc(leases, func(a, b *lease) int { return cmp.Compare(a.keyOrder, b.keyOrder) })
+	slices.SortFunc(leases, func(a, b *lease) int { return bytes.Compare(a.leafOrder, b.leafOrder) })
 	for endedCount, l := range leases {
 		if m.slotStateVersion >= 5 && endedCount >= minCount && m.revokedLeaseCost >= endpointBudget {
 			m.revokedHosts[revoked] = cmp.Or(m.revokedHosts[revoked], (len(leases)-endedCount+maxRevocationSteps-1)/maxRevocationSteps)

@@ -41,8 +41,8 @@ type host struct {
 
 type lease struct {
 	service string
-	// order is that of an incarnation's leases in the queue.
-	order []byte
+	// order and leafOrder are those of an incarnation's leases in the queue.
+	order, leafOrder []byte
 	// keyOrder is that of the leases of a revoked host, and of the marked endpoints of a name.
 	keyOrder string
 	// optionLeafCount is the most ports, tags, aliases and chunks of details that it has had.
@@ -119,7 +119,7 @@ func (m *nameModel) getLease(name instanceName) *lease {
 	}
 	l := m.leases[name.service][name.instance]
 	if l == nil {
-		l = &lease{service: name.service, order: computeLeaseOrder(name), keyOrder: computeKeyOrder(name.service + "/" + name.instance)}
+		l = &lease{service: name.service, order: computeLeaseOrder(name), leafOrder: computeLeafOrder(name), keyOrder: computeKeyOrder(name.service + "/" + name.instance)}
 		m.leases[name.service][name.instance] = l
 		m.instanceCount++
 	}
