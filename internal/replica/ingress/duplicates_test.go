@@ -63,7 +63,7 @@ func TestThrottledDuplicatesDoNotHideTheLoadOfOthers(t *testing.T) {
 		f.submitRelayed(lying, uint64(index), fmt.Sprint("host-", index%200), fmt.Append(nil, index/3))
 	}
 	f.Clock.RunFor(time.Second)
-	if load := f.frontend.countLoad(); load < honestCount || load > 2*honestCount {
+	if load := f.frontend.CountLoad(); load < honestCount || load > 2*honestCount {
 		t.Errorf("the load is %d, expected the %d honest requests and few others", load, honestCount)
 	}
 }

@@ -63,9 +63,9 @@ func (e *waitEstimator) estimateWait(now time.Duration, load, concurrentCount in
 	return time.Duration(estimateMargin * float64(wait))
 }
 
-// countLoad returns the number of unanswered requests. Like hasBacklog, it omits those that wait behind
+// CountLoad returns the number of unanswered requests. Like hasBacklog, it omits those that wait behind
 // their own account's limit, since they delay nobody else. Nor does the RSA backlog.
-func (f *Frontend) countLoad() int {
+func (f *Frontend) CountLoad() int {
 	refusedCount := len(f.unconfirmed) + len(f.confirming)
 	return max(0, len(f.submissions)-refusedCount-f.rsaBacklog.total.GetTotal()-f.arrivals.CountThrottled()-f.controlQueue.CountThrottled()-f.queue.CountThrottled())
 }
@@ -88,7 +88,7 @@ func (f *Frontend) HasClusterBacklog() bool {
 			loadedCount++
 		}
 	}
-	return (f.countLoad() >= minBacklogLoad || loadedCount > f.GetChain().Latest().MaxFaulty()) && f.IsBusy()
+	return (f.CountLoad() >= minBacklogLoad || loadedCount > f.GetChain().Latest().MaxFaulty()) && f.IsBusy()
 }
 
 // EstimateWait also considers the peers. All replicas share the signing, so in a busy cluster one
@@ -103,5 +103,5 @@ func (f *Frontend) EstimateOwnWait() time.Duration {
 	if f.hasBacklog() { // A further request then waits for the window too.
 		concurrentCount = 0
 	}
-	return f.estimator.estimateWait(f.Scheduler.Now(), f.countLoad(), concurrentCount)
+	return f.estimator.estimateWait(f.Scheduler.Now(), f.CountLoad(), concurrentCount)
 }

@@ -59,13 +59,13 @@ func (f *Frontend) getNetworkTime() time.Duration {
 
 // isLoadLight reports whether this replica takes hedges and signs early. Distance explains no request outside the window.
 func (f *Frontend) isLoadLight() bool {
-	return f.countLoad()-min(f.windowRequests, f.countInTransit())-f.countStalled() < minLightLoad &&
+	return f.CountLoad()-min(f.windowRequests, f.countInTransit())-f.countStalled() < minLightLoad &&
 		f.Executor.CountWithdrawingHosts() < maxLightWithdrawal
 }
 
 // countStalled returns how many requests a recent pause of the answers explains.
 func (f *Frontend) countStalled() int {
-	if now := f.Scheduler.Now(); f.countLoad() > 0 {
+	if now := f.Scheduler.Now(); f.CountLoad() > 0 {
 		f.stall.Update(now, now-f.estimator.lastProgress, stallDrainTime+f.getNetworkTime(), f.windowLimit.GetAnswerRate())
 	}
 	return f.stall.GetCount()
@@ -74,19 +74,19 @@ func (f *Frontend) countStalled() int {
 // CountQueued returns the number of requests that lengthen the deadline of the leader monitor. Beyond minLightLoad,
 // half of countInTransit waits for no processor.
 func (f *Frontend) CountQueued() int {
-	load := f.countLoad()
+	load := f.CountLoad()
 	return min(max(load-min(f.windowRequests, f.countInTransit()/2), min(load, minLightLoad)), maxCountedLoad)
 }
 
 // CountUnqueued returns the number of requests in progress that CountQueued omits.
-func (f *Frontend) CountUnqueued() int { return f.countLoad() - f.CountQueued() }
+func (f *Frontend) CountUnqueued() int { return f.CountLoad() - f.CountQueued() }
 
 // checkHedge declines an optional request, except at a light load. The load is that of this replica's own
 // queue, which no other member controls. See journal/calling-policy.md. It omits throttled accounts, so the
 // caller's own queue counts too, unless a refusal would make a relay hold back the hedges of its other hosts.
 func (f *Frontend) checkHedge(payer admission.Payer) *schema.Refusal {
 	if !f.isLoadLight() || payer.Relay == "" && f.queue.CountQueued(payer.Account) >= minLightLoad {
-		return protocol.RefuseFor(f.EstimateOwnWait()/4, schema.Overloaded, "%s takes no hedge with %d requests in progress", f.Name, f.countLoad())
+		return protocol.RefuseFor(f.EstimateOwnWait()/4, schema.Overloaded, "%s takes no hedge with %d requests in progress", f.Name, f.CountLoad())
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func TestRSABacklogIsNoLoadForOtherRequests(t *testing.T) {
 	f.submitAs("host-100", f.signRegister("host-100", 0))
 	f.Clock.RunFor(time.Millisecond)
 	if wait := f.frontend.EstimateOwnWait(); f.frontend.IsBusy() || !f.frontend.isLoadLight() || f.frontend.windowRequests != 1 {
-		t.Errorf("the estimated wait is %v, the load %d and the window %d, expected those of one request", wait, f.frontend.countLoad(), f.frontend.windowRequests)
+		t.Errorf("the estimated wait is %v, the load %d and the window %d, expected those of one request", wait, f.frontend.CountLoad(), f.frontend.windowRequests)
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 // computeUnexecutedLimit counts the entries by which this replica lags its peers against its window. Every quorum may need it,
 // so it leaves the requests' checks, signatures and replies to those that have time. See journal/burst-windows.md.
 func (f *Frontend) computeUnexecutedLimit() int {
-	limit := f.computeMaxUnexecuted(f.countLoad()) + f.countUnexecutedInTransit()
+	limit := f.computeMaxUnexecuted(f.CountLoad()) + f.countUnexecutedInTransit()
 	return max(limit-int(min(f.Committer.GetExecutionLag(), int64(limit))), minUnexecuted+f.countInTransit())
 }
 

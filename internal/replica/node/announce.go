@@ -12,7 +12,7 @@ import (
 func (n *Node) buildAnnounce() *peermsg.Announce {
 	announce := &peermsg.Announce{
 		Generation: n.chain.Generation(), Epoch: n.chain.Epoch(), SyncEpoch: n.getSyncEpoch(), Size: n.committer.GetSize(),
-		Voting: n.mayVote(), HasLostVotes: !n.keys.MayVote(), Impairments: n.getImpairments(), Wait: n.frontend.EstimateOwnWait(), Load: int64(n.frontend.CountUnanswered()),
+		Voting: n.mayVote(), HasLostVotes: !n.keys.MayVote(), Impairments: n.getImpairments(), Wait: n.frontend.EstimateOwnWait(), Load: int64(n.frontend.CountLoad()),
 	}
 	announce.FirstIndex, announce.Backfill = n.ledger.Log.FirstIndex(), n.syncer.GetBackfillStatus()
 	announce.MissingEnd = n.ledger.Log.FindMissingEnd(announce.Size)

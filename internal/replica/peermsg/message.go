@@ -93,7 +93,7 @@ type Announce struct {
 	Backfill *protocol.BackfillStatus
 	// Wait is the estimate for the sender's own backlog.
 	Wait time.Duration
-	// Load is the number of requests in that backlog.
+	// Load is the number of requests in that backlog, without those that are refused, throttled or await an RSA signature.
 	Load int64
 }
 
