@@ -21,7 +21,7 @@ func (n *Node) buildAnnounce() *peermsg.Announce {
 }
 
 // boundCommittedSize returns a size that no committed head exceeds. That needs the executed sizes of so many voters that
-// the other members are no quorum. With f more, as while a quorum is heard, no liar among them can hide a head.
+// every quorum includes a correct one of them.
 func (n *Node) boundCommittedSize() (size int64, isKnown bool) {
 	var sizes []int64
 	if n.mayVote() {
@@ -33,12 +33,13 @@ func (n *Node) boundCommittedSize() (size int64, isKnown bool) {
 		}
 	}
 	membership := n.chain.Latest()
-	spareCount := len(membership.Members) - membership.Quorum()
-	if len(sizes) <= spareCount {
+	// At most that many members report a size below that of a committed head: those outside its quorum, and the liars in it.
+	maxLowerCount := len(membership.Members) - membership.Quorum() + membership.MaxFaulty()
+	if len(sizes) <= maxLowerCount {
 		return 0, false
 	}
 	slices.Sort(sizes)
-	return sizes[min(spareCount+membership.MaxFaulty(), len(sizes)-1)], true
+	return sizes[maxLowerCount], true
 }
 
 func (n *Node) announceTo(id schema.MemberID) { n.peers.Send(id, n.buildAnnounce()) }

@@ -51,6 +51,32 @@ func dropSignatures(cluster *Cluster, coordinator *Replica) {
 	})
 }
 
+// hideEntriesWithLiars keeps victims from executing entries, while the first two replicas announce size 0 to them.
+func hideEntriesWithLiars(cluster *Cluster, victims []*Replica) {
+	cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
+		outer, inner := decodePayload(payload)
+		announce, isAnnounce := outer.(*peermsg.Announce)
+		switch isLiar := slices.Contains(cluster.Replicas[:2], from); {
+		case !slices.Contains(victims, to):
+		case isLiar && isAnnounce:
+			announce.Size = 0
+			payload = peermsg.Messages.Marshal(announce)
+		case isLiar || inner != nil || isType[*peermsg.Entries](outer) || isType[*peermsg.SnapshotPart](outer):
+			return nil
+		}
+		return [][]byte{payload}
+	}
+}
+
+// partitionWithLiars lets victims hear only each other and two liars, which commit with the other replicas.
+func partitionWithLiars(cluster *Cluster, victims []*Replica) {
+	hideEntriesWithLiars(cluster, victims)
+	correct := cluster.Replicas[2:]
+	cluster.Network.IsBlocked = func(from, to *Replica) bool {
+		return slices.Contains(correct, from) && slices.Contains(correct, to) && slices.Contains(victims, from) != slices.Contains(victims, to)
+	}
+}
+
 func TestRestartedReplicaServesNoReplacedRevocationList(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	replica := cluster.Replicas[6]
@@ -77,21 +103,9 @@ func TestReplicaThatMissesARevocationStopsServingItsList(t *testing.T) {
 				return slices.Contains(minority, to) && (inner != nil || isType[*peermsg.Entries](outer) || isType[*peermsg.SnapshotPart](outer))
 			})
 		},
-		"lag behind liars": func(cluster *Cluster, minority []*Replica) {
-			cluster.Network.Intercept = func(from, to *Replica, payload []byte) [][]byte {
-				outer, inner := decodePayload(payload)
-				announce, isAnnounce := outer.(*peermsg.Announce)
-				switch isLiar := slices.Contains(cluster.Replicas[:2], from); {
-				case to != minority[0]:
-				case isLiar && isAnnounce:
-					announce.Size = 0
-					payload = peermsg.Messages.Marshal(announce)
-				case isLiar || inner != nil || isType[*peermsg.Entries](outer) || isType[*peermsg.SnapshotPart](outer):
-					return nil
-				}
-				return [][]byte{payload}
-			}
-		},
+		"lag behind liars":                func(cluster *Cluster, minority []*Replica) { hideEntriesWithLiars(cluster, minority[:1]) },
+		"partition with liars":            func(cluster *Cluster, minority []*Replica) { partitionWithLiars(cluster, minority[:1]) },
+		"partition with liars and a peer": partitionWithLiars,
 		"no signature": func(cluster *Cluster, minority []*Replica) {
 			dropSignatures(cluster, minority[0])
 		},
@@ -115,16 +129,23 @@ func TestReplicaThatMissesARevocationStopsServingItsList(t *testing.T) {
 	}
 }
 
-// Three members that have executed nothing later exclude a quorum without them.
-func TestDistributionPointOutlastsAnOutage(t *testing.T) {
+// Four members cannot tell an outage from a partition in which two of them lie and commit with the other three.
+func TestDistributionPointNeedsAQuorum(t *testing.T) {
 	cluster, workload := bootIdleCluster(t, state.MaxStateVersion)
 	issueAndRevoke(t, workload, 1)
 	require(t, cluster.RunFor(2*time.Second))
-	crashAll(cluster.Replicas[3:]...)
+	crashAll(cluster.Replicas[5:]...)
 	require(t, cluster.RunFor(2*maxReplacedListAge))
 	if count := countServedRevocations(t, cluster.Replicas[0]); count != 1 {
-		t.Errorf("the count of served revocations is %d, expected 1", count)
+		t.Errorf("with five members the count of served revocations is %d, expected 1", count)
 	}
+	cluster.Replicas[4].Crash()
+	require(t, cluster.RunFor(maxReplacedListAge))
+	if count := countServedRevocations(t, cluster.Replicas[0]); count != -1 {
+		t.Errorf("with four members the count of served revocations is %d, expected no list", count)
+	}
+	cluster.Replicas[4].Start()
+	require(t, cluster.RunUntil(10*time.Second, "the CRL is served again", func() bool { return countServedRevocations(t, cluster.Replicas[0]) == 1 }))
 }
 
 // The committed state of the replica has a replaced CRL while it catches up, which its restarted peers can no longer sign.
