@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lomafreight/septet/internal/base/disk"
 	"github.com/lomafreight/septet/internal/log/logclient"
 	"github.com/lomafreight/septet/internal/log/logstore"
 	"github.com/lomafreight/septet/internal/net/protocol"
@@ -58,6 +60,7 @@ func TestClient(t *testing.T) {
 		"EachSourceSuppliesOneSnapshot":       testEachSourceSuppliesOneSnapshot,
 		"CheckpointHasTheOriginSignature":     testCheckpointHasTheOriginSignature,
 		"LogEndToleratesTwoFalseAttestations": testLogEndToleratesTwoFalseAttestations,
+		"LogEndFollowsAKeyRotation":           testLogEndFollowsAKeyRotation,
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, history) }) })
 	}
@@ -183,6 +186,65 @@ func testLogEndToleratesTwoFalseAttestations(t *testing.T, h *audittest.History)
 			if !errors.Is(logEnd.FreshnessErr, expected) {
 				t.Errorf("%s by %d members: FreshnessErr is %v, expected %v", name, liarCount, logEnd.FreshnessErr, expected)
 			}
+		}
+	}
+}
+
+// The log grows, and a member rotates its key, while the client waits for r6 and r7.
+func testLogEndFollowsAKeyRotation(t *testing.T, _ *audittest.History) {
+	for name, test := range map[string]struct {
+		// refusalCounts has, for each faulty member, the number of connections that it refuses before it falls silent.
+		refusalCounts map[schema.MemberID]int
+		expected      error
+		maxDuration   time.Duration
+	}{
+		"two silent members":     {map[schema.MemberID]int{6: 0, 7: 0}, nil, audittest.Timeout},
+		"liar that stalls later": {map[schema.MemberID]int{6: 0, 7: 1}, nil, 2 * audittest.Timeout},
+		"three silent members":   {map[schema.MemberID]int{5: 0, 6: 0, 7: 0}, logclient.ErrNotCurrent, audittest.Timeout},
+	} {
+		log := audittest.NewLog(disk.Directory(t.TempDir()), schema.DefaultParameters(time.Hour))
+		t.Cleanup(func() { log.Store.Close() })
+		log.Execute()
+		log.Publish()
+		client, dial, rotationCount := log.NewClient(log.NewHandler()), log.NewMemberDialer(7), 0
+		var mutex sync.Mutex
+		client.DialMember = func(ctx context.Context, member schema.Member) (logclient.Caller, error) {
+			mutex.Lock()
+			count, isFaulty := test.refusalCounts[member.ID]
+			if isFaulty {
+				test.refusalCounts[member.ID]--
+			}
+			mutex.Unlock()
+			if count > 0 {
+				return nil, errors.New("connection refused")
+			}
+			if isFaulty {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			own, err := dial(ctx, member)
+			return func(call protocol.Message) (protocol.Message, error) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				return own(call)
+			}, err
+		}
+		askedAt := time.Now()
+		logEnd, err := client.FindLogEnd(t.Context(), logclient.LogEndOptions{GetMinSize: func(*verify.Chain) int64 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if time.Since(askedAt) >= time.Duration(rotationCount+1)*audittest.Timeout {
+				log.RotateKey(rotationCount)
+				rotationCount++
+			}
+			return log.GetHead().Size
+		}})
+		testutil.RequireNoError(t, err)
+		if elapsed := time.Since(askedAt); !errors.Is(logEnd.FreshnessErr, test.expected) || elapsed > test.maxDuration || rotationCount == 0 {
+			t.Errorf("%s: FreshnessErr is %v after %v of simulated time and %d rotations, expected %v within %v", name, logEnd.FreshnessErr, elapsed, rotationCount, test.expected, test.maxDuration)
+		}
+		if len(logEnd.Claims) != 8 {
+			t.Errorf("%s: the count of claims is %d, expected one for the source and each member", name, len(logEnd.Claims))
 		}
 	}
 }

@@ -26,6 +26,8 @@ type Claim struct {
 
 	// attestation is unverified, and nil for a source.
 	attestation *verify.Attestation
+	// hasTimedOut reports that a member has not answered every call within the timeout.
+	hasTimedOut bool
 	// isDropped reports that an admin recovery has dropped Head.
 	isDropped bool
 }

@@ -37,7 +37,8 @@ type LogEndOptions struct {
 }
 
 // FindLogEnd finds the end of the log. It asks the sources again after the members, and waits up to
-// the timeout for a correct source to catch up with them.
+// the timeout for a correct source to catch up with them. A slow member can use up that timeout while another rotates its
+// key, which voids its attestation. So the search is repeated, once for each member that may be faulty.
 func (c *Client) FindLogEnd(ctx context.Context, options LogEndOptions) (*LogEnd, error) {
 	tree, sources, err := c.OpenLatest(ctx, options.Known, 0)
 	if err != nil {
@@ -47,9 +48,9 @@ func (c *Client) FindLogEnd(ctx context.Context, options LogEndOptions) (*LogEnd
 	rand.Read(nonce[:])
 	var members []Claim
 	var freshnessErr error
-	c.Retry(ctx, func() bool {
+	attempt := func() bool {
 		if !options.SkipMembers {
-			members = c.fetchMemberClaims(ctx, tree.Chain, nonce)
+			members = c.fetchMemberClaims(ctx, tree.Chain, nonce, members)
 		}
 		minSize := max(options.GetMinSize(tree.Chain), getAttestedSize(tree.Chain, nonce, members))
 		for _, claim := range slices.Concat(sources, members) {
@@ -65,8 +66,26 @@ func (c *Client) FindLogEnd(ctx context.Context, options LogEndOptions) (*LogEnd
 			freshnessErr = checkFreshness(tree, nonce, members)
 		}
 		return freshnessErr == nil
-	})
+	}
+	for range tree.Chain.Latest().MaxFaulty() + 1 {
+		epoch, answeringCount := tree.Chain.Epoch(), len(tree.Chain.Latest().Members)-countTimeouts(members)
+		c.Retry(ctx, attempt)
+		remainingCount := len(tree.Chain.Latest().Members) - countTimeouts(members)
+		isUnchanged := tree.Chain.Epoch() == epoch && remainingCount == answeringCount
+		if freshnessErr == nil || ctx.Err() != nil || isUnchanged || remainingCount < tree.Chain.Latest().Quorum() {
+			break
+		}
+	}
 	return &LogEnd{tree, slices.Concat(sources, members), freshnessErr, getAttestedSize(tree.Chain, nonce, members) > 0}, ctx.Err()
+}
+
+func countTimeouts(members []Claim) (count int) {
+	for _, claim := range members {
+		if claim.hasTimedOut {
+			count++
+		}
+	}
+	return count
 }
 
 // listAttestations returns those of members that are valid in the latest epoch of chain.

@@ -3,6 +3,8 @@ package logclient
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/net/transport"
@@ -39,23 +41,33 @@ func callMember[Reply protocol.Message](caller Caller, call protocol.Message) (r
 	}
 }
 
-// fetchMemberClaims asks each member of the latest epoch of known for its head and its attestation.
-func (c *Client) fetchMemberClaims(ctx context.Context, known *verify.Chain, nonce schema.Hash) []Claim {
+// fetchMemberClaims asks each member of the latest epoch of known for its head and its attestation. A member that has
+// timed out in earlier, which is a result for the same nonce or nil, keeps that claim and is not asked again.
+func (c *Client) fetchMemberClaims(ctx context.Context, known *verify.Chain, nonce schema.Hash, earlier []Claim) []Claim {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	deadline, _ := ctx.Deadline()
 	return mapConcurrently(known.Latest().Members, func(member schema.Member) Claim {
-		caller, err := c.DialMember(ctx, member)
-		if err != nil {
-			return Claim{Source: member.Name, IsMember: true, Err: err}
+		if i := slices.IndexFunc(earlier, func(claim Claim) bool { return claim.hasTimedOut && claim.Source == member.Name }); i >= 0 {
+			return earlier[i]
 		}
-		claim := c.fetchClaim(member.Name, known, func(epoch uint64) (*protocol.ChainReply, error) {
-			return callMember[*protocol.ChainReply](caller, &protocol.GetChain{WithGenesis: true, Epoch: epoch})
-		})
-		claim.IsMember = true
-		reply, err := callMember[*protocol.AttestationReply](caller, &protocol.GetAttestation{Nonce: nonce})
-		if err == nil && reply.Member == member.ID {
-			claim.attestation = &reply.Attestation
-		}
+		claim := c.fetchMemberClaim(ctx, known, nonce, member)
+		claim.IsMember, claim.hasTimedOut = true, !time.Now().Before(deadline)
 		return claim
 	})
+}
+
+func (c *Client) fetchMemberClaim(ctx context.Context, known *verify.Chain, nonce schema.Hash, member schema.Member) Claim {
+	caller, err := c.DialMember(ctx, member)
+	if err != nil {
+		return Claim{Source: member.Name, Err: err}
+	}
+	claim := c.fetchClaim(member.Name, known, func(epoch uint64) (*protocol.ChainReply, error) {
+		return callMember[*protocol.ChainReply](caller, &protocol.GetChain{WithGenesis: true, Epoch: epoch})
+	})
+	reply, err := callMember[*protocol.AttestationReply](caller, &protocol.GetAttestation{Nonce: nonce})
+	if err == nil && reply.Member == member.ID {
+		claim.attestation = &reply.Attestation
+	}
+	return claim
 }

@@ -14,7 +14,7 @@ import (
 func (c *Client) FetchLatestChain(ctx context.Context, known *verify.Chain, skipMembers bool) (latest *verify.Chain, isComplete bool) {
 	var members []Claim
 	if !skipMembers {
-		members = slices.DeleteFunc(c.fetchMemberClaims(ctx, known, schema.Hash{}), func(claim Claim) bool { return claim.Err != nil })
+		members = slices.DeleteFunc(c.fetchMemberClaims(ctx, known, schema.Hash{}, nil), func(claim Claim) bool { return claim.Err != nil })
 	}
 	latest = known
 	for _, claim := range slices.Concat(c.FetchClaims(ctx, known), members) {
