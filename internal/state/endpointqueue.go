@@ -136,15 +136,11 @@ func (t *transaction) runTurn(record *registry.Incarnation, update *queuedUpdate
 	if sharedReadCount >= sharedReadsPerScan {
 		return t.deferTurn(record, update, run)
 	}
-	if update.First == (trie.Key{}) { // A deferred turn costs too little for a sort.
-		update.IsInLeafOrder = record.Status == registry.Down && t.rules.BoundsEndpointWork
-	}
-	var keys, instanceKeys []trie.Key
-	for key, instanceKey := range t.scanQueuedRegistrations(update) {
-		if keys = append(keys, key); len(keys) > registrationsPerTurn {
-			break
-		}
-		instanceKeys = append(instanceKeys, instanceKey)
+	keys, instanceKeys := t.listTurn(update)
+	// A deferred turn costs too little for a sort.
+	if update.First == (trie.Key{}) && len(keys) > maxUnsortedCount && record.Status == registry.Down && t.rules.BoundsEndpointWork {
+		update.IsInLeafOrder = true
+		keys, instanceKeys = t.listTurn(update)
 	}
 	owner, _ := loadHost(t.records, record.Host)
 	visitedCount, rewrittenLeafCount := 0, 0

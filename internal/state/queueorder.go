@@ -12,10 +12,24 @@ import (
 // All sections of a service sort their leaves by the hash of the instance. Endpoints that leave in that order share their paths
 // in each section, so a batch hashes few nodes however few endpoints its budget covers. See journal/work-per-batch.md.
 
+// maxUnsortedCount registrations fit in about one batch whatever their leaves, so their order gains nothing.
+const maxUnsortedCount = 48
+
 // A sortedInstance has the nametrie.Key of an instance, and the key of its record.
 type sortedInstance struct{ leafKey, instanceKey trie.Key }
 
 func compareLeafKeys(a, b sortedInstance) int { return compareKeys(a.leafKey, b.leafKey) }
+
+// listTurn returns the next registrationsPerTurn results of scanQueuedRegistrations. Keys also has the one after them, if it exists.
+func (t *transaction) listTurn(update *queuedUpdate) (keys, instanceKeys []trie.Key) {
+	for key, instanceKey := range t.scanQueuedRegistrations(update) {
+		if keys = append(keys, key); len(keys) > registrationsPerTurn {
+			break
+		}
+		instanceKeys = append(instanceKeys, instanceKey)
+	}
+	return keys, instanceKeys
+}
 
 // scanQueuedRegistrations yields the registrations that update has yet to visit, each as a value for update.First and the key of its instance.
 func (t *transaction) scanQueuedRegistrations(update *queuedUpdate) iter.Seq2[trie.Key, trie.Key] {

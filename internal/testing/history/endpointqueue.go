@@ -10,14 +10,14 @@ import (
 )
 
 // The limits of a slot's work on the queue of adopted and marked incarnations.
-const endpointBudget, statusChangeCost, registrationsPerTurn, turnsPerScan = 5376, 2, 256, 512
+const endpointBudget, statusChangeCost, registrationsPerTurn, turnsPerScan, maxUnsortedCount = 5376, 2, 256, 512, 48
 
 // A queuedUpdate is the remaining work for one incarnation. The queue is ordered by position, and then by index.
 type queuedUpdate struct {
 	position int64
 	// first is the lowest order of a lease that has yet to be visited.
 	first []byte
-	// isInLeafOrder is set by the first turn of an incarnation that is down, from state version 5 on.
+	// isInLeafOrder is set by the first turn of an incarnation that is down and has more than maxUnsortedCount leases, from state version 5 on.
 	isInLeafOrder bool
 }
 
@@ -59,7 +59,7 @@ func (m *nameModel) updateQueuedEndpoints(sealIndex int64) int {
 func (m *nameModel) runTurn(owner *incarnation, budget int, sealIndex int64, visited map[*lease]bool) (cost int) {
 	update := m.queue[owner]
 	if update.first == nil {
-		update.isInLeafOrder = owner.isDown && m.slotStateVersion >= 5
+		update.isInLeafOrder = owner.isDown && len(owner.leases) > maxUnsortedCount && m.slotStateVersion >= 5
 	}
 	leases := slices.DeleteFunc(slices.Collect(maps.Keys(owner.leases)), func(l *lease) bool { return bytes.Compare(update.getOrder(l), update.first) < 0 })
 	slices.SortFunc(leases, func(a, b *lease) int { return bytes.Compare(update.getOrder(a), update.getOrder(b)) })

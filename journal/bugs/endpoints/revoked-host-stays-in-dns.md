@@ -12,6 +12,6 @@ Only unreleased code of state version 5 had this bug.
 
 **Cost.** Those 16 batches again grow with the host, each by a sixteenth of the former stall. No host can cause them.
 A host whose leaves take a replica more than about 4 s to delete still misses the 5 s. With seven replicas on four busy cores,
-12,000 such instances took 8.5 s, and another host's write up to 2.6 s. Since the leases end [in the order of their leaves](tagged-endpoints-leave-late.md), one run took 4.6 s.
+12,000 such instances took 8.5 s, and another host's write up to 2.6 s. Since the leases end [in the order of their leaves](tagged-endpoints-leave-late.md), one run took 4.6 s, against 7.2 s without that on the same idle cores.
 
 **Tests.** `TestRevokedHostsLeaveWithinAFixedNumberOfBatches` and `TestRevokedLeasesEndInTheOrderOfTheirLeaves` in `internal/state`.

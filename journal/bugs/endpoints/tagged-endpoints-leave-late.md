@@ -22,6 +22,7 @@ nodes of its own to hash, in place of three.
 A larger budget would bring back the stall. Withdrawing members before tags would leave the names of the tags as late.
 
 **Cost.** The first turn reads and sorts all registrations of the incarnation, and keeps 64 bytes for each until the last. A deferred turn does not sort, since a batch can have 1,792 of those.
-The gain falls with the dead process's share of the service: many small processes still withdraw scattered leaves. A return from a mark, and a transition, keep their orders.
+I first sorted every incarnation, which added 10% to `BenchmarkRegionLoss`. Those with up to 48 registrations now keep their order.
+The gain falls with the dead process's share of the service: many small processes still withdraw scattered leaves. A return from a mark, and a transition, keep theirs too.
 
 **Test.** `TestMarkedEndpointsLeaveInTheOrderOfTheirLeaves` in `internal/state`.
