@@ -64,4 +64,5 @@ the last seal's, or earlier by more than twice `max_clock_skew`. Otherwise time 
 
 Everything else expires in **log age**. Age advances by each forward step of time, but by at most
 20 s or a fifth of `certificate_lifetime` per batch, whichever is less. So an outage or a clock jump
-brings leases, tokens and requests only that much closer to their expiry.
+brings leases, tokens and requests only that much closer to their expiry. From state version 5 the members
+[enforce that across batches](bugs/consensus/log-age-after-a-clock-jump.md).

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lomafreight/septet/internal/base/wire"
 	"github.com/lomafreight/septet/internal/crypto/edsig"
@@ -18,12 +19,16 @@ const (
 	// BatchOverhead and RequestOverhead are the bytes that the encoding adds per batch and per request.
 	BatchOverhead   = 13
 	RequestOverhead = 2
+	// MaxAgeOverhead is added by a batch that has a MaxAge.
+	MaxAgeOverhead = 9
 )
 
 // A Batch is the payload of one consensus slot. The zero Batch is the null batch.
 type Batch struct {
 	Proposer schema.MemberID
 	Time     schema.Timestamp
+	// MaxAge, unless 0, is the log age beyond which Time does not advance it. It needs Rules.LimitsAgePerBatch.
+	MaxAge time.Duration
 	// Requests may hold invalid requests and duplicates, which execution skips.
 	Requests [][]byte
 }
@@ -33,6 +38,15 @@ func (b *Batch) Wire(c *wire.Codec) {
 	c.Version(schema.FormatVersion)
 	b.Proposer.Wire(c)
 	b.Time.Wire(c)
+	hasMaxAge := b.MaxAge != 0
+	if c.Marker(&hasMaxAge, "\xff"); hasMaxAge { // no request count starts with 0xff
+		schema.WireDuration(c, &b.MaxAge)
+		if b.MaxAge <= 0 {
+			c.Fail(fmt.Errorf("batch has the maximum age %v, expected a positive one", b.MaxAge))
+		}
+	} else if c.Decoding() {
+		b.MaxAge = 0
+	}
 	wire.ByteStrings(c, &b.Requests, MaxBatchRequests, schema.MaxRequestLength)
 }
 

@@ -12,6 +12,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lomafreight/septet/internal/crypto/pki"
 	"github.com/lomafreight/septet/internal/state/trie"
@@ -95,15 +96,16 @@ func New(genesis *schema.Genesis) (*Machine, *Result, error) {
 // View returns the state after the last sealed slot.
 func (m *Machine) View() *View { return m.view }
 
-// Execute is Run and Seal.
+// Execute is Run, without a maxAge, and Seal.
 func (m *Machine) Execute(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *Result {
-	return m.Seal(m.Run(proposer, time, requests))
+	return m.Seal(m.Run(proposer, time, 0, requests))
 }
 
 // Run applies the rules to the next slot, and hashes nothing. A batch whose proposer is not a member, such as the
 // null batch, leaves time and age as they are. The caller must stop at a state version above MaxStateVersion.
-func (m *Machine) Run(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) *UnsealedBatch {
-	batch := m.runTransaction(len(requests), func(t *transaction) { t.runSlot(proposer, time, requests) })
+// MaxAge is that of the Batch.
+func (m *Machine) Run(proposer schema.MemberID, date schema.Timestamp, maxAge time.Duration, requests []VerifiedRequest) *UnsealedBatch {
+	batch := m.runTransaction(len(requests), func(t *transaction) { t.runSlot(proposer, date, maxAge, requests) })
 	m.commitTransaction(batch)
 	return batch
 }

@@ -71,7 +71,7 @@ func (t *transaction) replayBatch(batch *SealedBatch, seal *schema.Seal) {
 			return
 		}
 	}
-	t.runSlot(seal.Proposer, seal.Time, batch.requests)
+	t.runSlot(seal.Proposer, seal.Time, seal.Age, batch.requests)
 }
 
 func (t *transaction) runRecovery(plan *schema.RecoveryPlan, keys *keyState) {

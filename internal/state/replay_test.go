@@ -163,7 +163,7 @@ func (h *harness) executeHistoryInAPipeline(random *rand.Rand) {
 			batch.requests[j].logged = nil
 		}
 		seal, _ := batch.entries[len(batch.entries)-1].(*schema.Seal)
-		waiting = append(waiting, machine.Run(seal.Proposer, seal.Time, batch.requests))
+		waiting = append(waiting, machine.Run(seal.Proposer, seal.Time, seal.Age, batch.requests))
 		for ; len(waiting) > 0 && (random.IntN(8) < len(waiting) || i == len(batches)-1); waiting = waiting[1:] {
 			unsealed <- waiting[0]
 		}

@@ -177,6 +177,11 @@ type Rules struct {
 	BoundsEndpointWork bool `since:"5"`
 	// The tombstone of a released instance outlasts its certificates and not its lease, whose end no later lease inherits.
 	ReleaseEndsLeaseTerm bool `since:"5"`
+
+	// State version 5: log age.
+
+	// A batch may have a MaxAge, and then adds less age than its time would.
+	LimitsAgePerBatch bool `since:"5"`
 }
 
 // rulesByVersion has no rule at index 0, which is the version of the state before the genesis.

@@ -54,7 +54,7 @@ func (h *harness) timeStages(b *testing.B, requests []VerifiedRequest) {
 	for batch := range slices.Chunk(requests, *stormBatchLength) {
 		h.now += 20
 		runStart := time.Now()
-		unsealed := h.machine.Run(1, h.now, batch)
+		unsealed := h.machine.Run(1, h.now, 0, batch)
 		runTime += time.Since(runStart)
 		if outcome := h.machine.Seal(unsealed).Outcomes[0]; outcome.Refusal != nil || outcome.Duplicate {
 			b.Fatalf("outcome is %+v, expected a new entry", outcome)

@@ -110,10 +110,13 @@ func newTransaction(base *View, indexes *indexes, cache *recordCache, records re
 }
 
 // runSlot executes a slot up to its seal.
-func (t *transaction) runSlot(proposer schema.MemberID, time schema.Timestamp, requests []VerifiedRequest) {
+func (t *transaction) runSlot(proposer schema.MemberID, date schema.Timestamp, maxAge time.Duration, requests []VerifiedRequest) {
 	t.entries, t.outcomes = make([][]byte, 0, len(requests)+1), make([]Outcome, len(requests))
 	t.names = slices.Grow(t.names, len(requests))
-	t.beginSlot(proposer, time)
+	t.beginSlot(proposer, date)
+	if maxAge > 0 && t.rules.LimitsAgePerBatch {
+		t.seal.Age = max(t.base.seal.Age, min(t.seal.Age, maxAge))
+	}
 	t.indexes.age = t.seal.Age
 	t.indexes.recentRequests.addRequests(t.base.logSize, requests, t.indexes.timers.length)
 	for i := range requests {

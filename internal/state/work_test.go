@@ -53,7 +53,7 @@ func (h *harness) measureBatch(requests []*schema.Request) (work int, outcomes [
 	h.machine.runTransaction(len(requests), func(t *transaction) {
 		store := &countingStore{recordStore: t.records}
 		t.records = store
-		t.runSlot(h.getView().Membership().Members[0].ID, h.now, h.verify(requests...))
+		t.runSlot(h.getView().Membership().Members[0].ID, h.now, 0, h.verify(requests...))
 		work, outcomes = store.accessCount+len(t.names), t.outcomes
 	})
 	h.machine.indexes.rollBack()

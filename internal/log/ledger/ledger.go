@@ -72,6 +72,7 @@ type Ledger struct {
 type Decision struct {
 	Proposer schema.MemberID
 	Time     schema.Timestamp
+	MaxAge   time.Duration
 	Requests []state.VerifiedRequest
 }
 
@@ -120,7 +121,7 @@ func (l *Ledger) Run(decisions []Decision) (batches []*state.UnsealedBatch, err 
 		if version := l.machine.GetRunVersion(); version > state.MaxStateVersion {
 			return nil, fmt.Errorf("the log is at state version %d and this program implements %d; upgrade it", version, state.MaxStateVersion)
 		}
-		batch := l.machine.Run(decision.Proposer, decision.Time, decision.Requests)
+		batch := l.machine.Run(decision.Proposer, decision.Time, decision.MaxAge, decision.Requests)
 		if batches = append(batches, batch); batch.EndsEpoch() {
 			break
 		}

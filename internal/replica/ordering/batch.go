@@ -21,6 +21,7 @@ type Batch struct {
 	digest   schema.Hash
 	proposer schema.MemberID
 	time     schema.Timestamp
+	maxAge   time.Duration
 	requests []*Request
 	Digests  []schema.Hash // of each request's encoding
 	// locations and encodings are parallel to requests. The leader sets them once for all recipients of its proposal.
@@ -41,7 +42,7 @@ type Batch struct {
 }
 
 func (b *Batch) buildDecision() ledger.Decision {
-	decision := ledger.Decision{Proposer: b.proposer, Time: b.time, Requests: make([]state.VerifiedRequest, len(b.requests))}
+	decision := ledger.Decision{Proposer: b.proposer, Time: b.time, MaxAge: b.maxAge, Requests: make([]state.VerifiedRequest, len(b.requests))}
 	for i, r := range b.requests {
 		decision.Requests[i] = r.Verified
 	}
@@ -80,7 +81,7 @@ func (e *Executor) prepareBatch(proposal pbft.Batch, sender schema.MemberID) *Ba
 	if err != nil {
 		parsed = new(state.Batch) // every replica executes it as the null batch
 	}
-	batch := &Batch{Slot: proposal.Slot, digest: proposal.Digest, proposer: parsed.Proposer, time: parsed.Time}
+	batch := &Batch{Slot: proposal.Slot, digest: proposal.Digest, proposer: parsed.Proposer, time: parsed.Time, maxAge: parsed.MaxAge}
 	batch.requests, batch.Digests = make([]*Request, len(parsed.Requests)), make([]schema.Hash, len(parsed.Requests))
 	batchhash.Sum256(batch.Digests, parsed.Requests)
 	unknown := make([]Request, len(parsed.Requests)) // They all end with the batch, so one allocation retains nothing.

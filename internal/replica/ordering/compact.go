@@ -31,7 +31,7 @@ func (c *Consensus) wrapOutbound(outbound pbft.Outbound) peermsg.Message {
 
 func (c *Consensus) compactProposal(recipient schema.MemberID, vote *pbft.Vote) *peermsg.CompactProposal {
 	batch := c.Executor.findPrepared(vote.Slot, vote.Digest)
-	if batch == nil {
+	if batch == nil || batch.maxAge != 0 { // The compact form has no MaxAge.
 		return nil
 	}
 	if batch.locations == nil {

@@ -75,8 +75,10 @@ type Consensus struct {
 	boundaryTerm term
 	// Until staleUntil, proposals may have waited in a connection while this member was paused or isolated.
 	staleUntil time.Duration
-	// hasRefusedTime is set if the time of a proposal has been refused since the last retry.
+	// hasRefusedTime is set if the time or age of a proposal has been refused since the last retry.
 	hasRefusedTime bool
+	// isAgeRetryScheduled is set while the timer of scheduleAgeRetry runs.
+	isAgeRetryScheduled bool
 
 	wal *wal.Log
 	// unwrittenBytes is the size of all records since the last write. Above compactionThreshold, unwritten is empty.
@@ -196,7 +198,14 @@ func (c *Consensus) validateProposal(leader schema.MemberID, proposal pbft.Batch
 		c.hasRefusedTime = true
 		return fmt.Errorf("batch time differs from the local clock by %v, expected at most %v", skew, maxSkew)
 	}
-	return c.checkDateLag(leader, batch, dates.minimum)
+	if err := c.checkDateLag(leader, batch, dates.minimum); err != nil {
+		return err
+	}
+	if err := c.acceptAge(batch); err != nil {
+		c.hasRefusedTime = true
+		return err
+	}
+	return nil
 }
 
 // raisesMaxClockSkew reports whether batch directly follows the log, and holds a request that the state accepts and

@@ -51,9 +51,10 @@ type Executor struct {
 	// view and tree describe the durable log. Signers read view from other goroutines.
 	view atomic.Pointer[state.View]
 	tree schema.Tree
-	// clock follows the times of view.
-	clock    logClock
-	pipeline pipeline
+	// clock follows the times of view, and ageBounds its ages.
+	clock     logClock
+	ageBounds ageBounds
+	pipeline  pipeline
 	// prepared holds proposals and decisions in the order of their arrival.
 	prepared    []*Batch
 	commitTimer commitTimer
@@ -76,6 +77,7 @@ func (e *Executor) Init(config ExecutorConfig, stored *ledger.Stored) {
 	e.view.Store(last.View)
 	e.tree = last.Tree
 	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
+	e.ageBounds.observeSeal(e.Scheduler.Now(), last.View.Seal().Age, last.View.Parameters().MaxAgeStep())
 	e.refusals.skipTo(e.GetSlot())
 	e.observeDownHosts(last.View.CountDownHosts(), false)
 	e.verifier = newVerifier(e.Scheduler, e.GetChain().GenesisHash())

@@ -64,7 +64,7 @@ func TestProposalsAndDecisionsOfAnEndedEpochAreNotExecuted(t *testing.T) {
 func TestBackupValidatesRequestsProposerAndTime(t *testing.T) {
 	f := newExecutorFixture(t)
 	var consensus Consensus
-	consensus.Init(ConsensusConfig{Env: f.Env, Proposer: f.newBackup(), Executor: &f.executor}, StoredVotes{})
+	consensus.Init(ConsensusConfig{Env: f.Env, Proposer: f.newBackup(), Executor: &f.executor, Committer: headlessCommitter{}}, StoredVotes{})
 	stale := f.buildProposal(1)
 	f.Clock.RunFor(2 * f.GetView().Parameters().MaxClockSkew)
 	for _, step := range []struct {
@@ -90,7 +90,7 @@ func TestBackupValidatesRequestsProposerAndTime(t *testing.T) {
 func TestOnlyAnAcceptedRaiseOfTheMaxClockSkewAdmitsItsBatch(t *testing.T) {
 	f := newExecutorFixture(t)
 	var consensus Consensus
-	consensus.Init(ConsensusConfig{Env: f.Env, Proposer: f.newBackup(), Executor: &f.executor}, StoredVotes{})
+	consensus.Init(ConsensusConfig{Env: f.Env, Proposer: f.newBackup(), Executor: &f.executor, Committer: headlessCommitter{}}, StoredVotes{})
 	signRaise := func(author string, maxSkew time.Duration) []byte {
 		parameters := *f.GetView().Parameters()
 		parameters.MaxClockSkew = maxSkew

@@ -96,12 +96,12 @@ func (e *Executor) continuesLogTime(batch *Batch) bool {
 // checkDateLag complains about a leader whose proposal would slow the log's time. Such a proposal may only have been
 // delayed, so it is refused only if it may hold a step of a key ceremony, whose safety depends on the log's time.
 func (c *Consensus) checkDateLag(leader schema.MemberID, batch *Batch, minimum time.Time) error {
-	lag := minimum.Sub(batch.time.Time())
-	if lag <= maxDateLag+c.Proposer.GetDeadline() {
-		return nil
-	}
-	if c.Scheduler.Now() >= c.staleUntil {
+	lag, maxLag, now := minimum.Sub(batch.time.Time()), maxDateLag+c.Proposer.GetDeadline(), c.Scheduler.Now()
+	if lag > maxLag && now >= c.staleUntil {
 		c.Proposer.ReportLeaderFault(leader, "it dates its batches behind the log's time")
+	}
+	if lag <= maxLag-c.Executor.ageBounds.getWithheldAge(now) { // A low MaxAge has used up that much of maxLag.
+		return nil
 	}
 	if batch.isDeferred || slices.ContainsFunc(batch.requests, isCeremonyStep) {
 		return fmt.Errorf("batch may hold a step of a key ceremony, and is dated %v behind the log's time", lag)

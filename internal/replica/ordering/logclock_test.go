@@ -31,7 +31,7 @@ func TestBackupJudgesDatesByTheLogClock(t *testing.T) {
 	} {
 		f := newExecutorFixture(t)
 		backup, consensus := f.newBackup(), new(Consensus)
-		consensus.Init(ConsensusConfig{Env: f.Env, Proposer: backup, Executor: &f.executor}, StoredVotes{})
+		consensus.Init(ConsensusConfig{Env: f.Env, Proposer: backup, Executor: &f.executor, Committer: headlessCommitter{}}, StoredVotes{})
 		f.executor.clock = logClock{}
 		f.executor.clock.observeSeal(f.Clock.Now(), f.Clock.WallTime().Add(test.logOffset))
 		batch := state.Batch{Proposer: 2, Time: schema.TimestampOf(f.Clock.WallTime().Add(test.dateOffset))}

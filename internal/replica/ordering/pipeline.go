@@ -164,6 +164,7 @@ func (e *Executor) advanceTo(last *ledger.Batch) {
 	e.tree = last.Tree
 	e.observeDownHosts(last.View.CountDownHosts(), last.View.HasQueuedEndpoints())
 	e.clock.observeSeal(e.Scheduler.Now(), last.View.Seal().Time.Time())
+	e.ageBounds.observeSeal(e.Scheduler.Now(), last.View.Seal().Age, last.View.Parameters().MaxAgeStep())
 	slot := e.GetSlot()
 	e.prepared = slices.DeleteFunc(e.prepared, func(b *Batch) bool { return b.Slot <= slot })
 	e.verifyDeferred()

@@ -19,7 +19,7 @@ import (
 
 const (
 	maxBatchRequests = 4096
-	maxBatchBytes    = state.MaxBatchLength - state.BatchOverhead - maxBatchRequests*state.RequestOverhead
+	maxBatchBytes    = state.MaxBatchLength - state.BatchOverhead - state.MaxAgeOverhead - maxBatchRequests*state.RequestOverhead
 )
 
 // ProposerConfig holds the inputs of a Proposer.
@@ -302,8 +302,9 @@ func (p *Proposer) ProposeRequests(requests [][]byte) bool {
 	if core == nil || !core.CanPropose() {
 		return false
 	}
-	payload := wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: p.Executor.computeBatchDate(p.Peers.ListClockOffsets()), Requests: requests})
-	slot, err := core.Propose(payload)
+	date := p.Executor.computeBatchDate(p.Peers.ListClockOffsets())
+	maxAge := p.Consensus.chooseMaxAge(core.NextSlot(), date, p.termSlotCount == 0)
+	slot, err := core.Propose(wire.Marshal(&state.Batch{Proposer: p.Peers.GetSelf(), Time: date, MaxAge: maxAge, Requests: requests}))
 	if !p.StopOnError(err) {
 		p.pool.AssignSlot(slot)
 		p.termSlotCount++

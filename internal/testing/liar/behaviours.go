@@ -8,6 +8,7 @@ import (
 	"github.com/lomafreight/septet/internal/consensus/pbft"
 	"github.com/lomafreight/septet/internal/net/protocol"
 	"github.com/lomafreight/septet/internal/replica/peermsg"
+	"github.com/lomafreight/septet/internal/state"
 	"github.com/lomafreight/septet/schema"
 )
 
@@ -53,6 +54,8 @@ var behaviours = map[string]*behaviour{
 	"withhold-slot":        {summary: "delay one proposal in 15 by 850 ms", onSend: (*Liar).withholdSlot},
 	"skew-time":            {summary: "move batch time to either end of the skew bound", onTick: (*Liar).skewClock},
 	"forge-time":           {summary: "propose batch times a year from the true time", onSend: forBatch(forgeBatchTime)},
+	"unlimited-age":        {summary: "omit the maximum age of each batch", onSend: forBatch(func(_ *Liar, batch *state.Batch, _ int) { batch.MaxAge = 0 })},
+	"stop-age":             {summary: "give each batch a maximum age that has passed", onSend: forBatch(func(_ *Liar, batch *state.Batch, _ int) { batch.MaxAge = time.Millisecond })},
 	"advance-age":          {summary: "date batches in a sawtooth, so that log age gains on real time", onSend: forMessage((*Liar).advanceAge)},
 
 	"censor-host":       newCensor("ignore the requests of the first host that asks for a certificate", (*Liar).isFromCensoredHost),

@@ -24,6 +24,40 @@ func TestLeaderCannotAdvanceLogAgeBeyondRealTime(t *testing.T) {
 	s.require(s.workload.Drain(5*time.Second, s.honest...))
 }
 
+// The liars date their batches like heartbeats, from the earliest to the latest date that the clocks admit after a jump.
+func TestLeaderCannotSplitAClockJumpIntoAgeSteps(t *testing.T) {
+	for _, jump := range []time.Duration{40 * time.Second, 5 * time.Minute} {
+		t.Run(jump.String(), func(t *testing.T) {
+			s := newScenario(t, 2)
+			getAge := func() time.Duration { return s.honest[0].Node.CommittedView().Seal().Age }
+			s.Lie(s.liars, "unlimited-age")
+			s.require(s.RunFor(time.Second))
+			startAge, startTime := getAge(), s.Now()
+			s.ClockOffset += jump
+			for offset := -29 * time.Second; offset < 30*time.Second; offset += 9 * time.Second {
+				s.liars[0].ClockOffset, s.liars[1].ClockOffset = offset, offset
+				s.require(s.RunFor(400 * time.Millisecond))
+			}
+			s.require(s.workload.Drain(5*time.Second, s.honest...))
+			if gain, limit := getAge()-startAge, s.Now()-startTime+s.Genesis.Parameters.MaxAgeStep(); gain > limit {
+				t.Errorf("log age has advanced by %v, expected at most %v", gain, limit)
+			}
+		})
+	}
+}
+
+func TestLeaderCannotStopTheLogAge(t *testing.T) {
+	s := newScenario(t, 2)
+	s.require(s.RunFor(3 * time.Second))
+	s.Lie(s.liars, "stop-age")
+	s.require(s.RunFor(10 * time.Second))
+	s.requireLies("stop-age")
+	s.require(s.workload.Drain(5*time.Second, s.honest...))
+	if age := s.honest[0].Node.CommittedView().Seal().Age; age < s.Now()-3*time.Second {
+		t.Errorf("log age is %v after %v, expected at most 3s less", age, s.Now())
+	}
+}
+
 func (s *scenario) getID(replica *sim.Replica) schema.MemberID {
 	return s.Genesis.Membership().ByName(replica.Name).ID
 }

@@ -123,3 +123,49 @@ func requireIssuanceInViewZero(t *testing.T, cluster *Cluster, workload *Workloa
 		t.Errorf("the view is %d, expected 0 under a correct leader", view)
 	}
 }
+
+// The first leader's clock is slow, and then fast, so that its dates span twice the skew after the gap.
+func TestOutageOrClockJumpAddsOneAgeStep(t *testing.T) {
+	t.Parallel()
+	const gap = 100 * time.Second
+	for name, applyFault := range map[string]func(t *testing.T, cluster *Cluster){
+		"clock jump": func(_ *testing.T, cluster *Cluster) { cluster.ClockOffset += gap },
+		"clock jump and view change": func(_ *testing.T, cluster *Cluster) {
+			cluster.ClockOffset += gap
+			cluster.After(time.Second, cluster.Replicas[0].Crash)
+		},
+		"clock jump and restarts": func(_ *testing.T, cluster *Cluster) {
+			cluster.ClockOffset += gap
+			for _, replica := range cluster.Replicas[5:] {
+				cluster.After(time.Second, replica.Crash)
+				cluster.After(2*time.Second, replica.Start)
+			}
+		},
+		"cold restart": func(t *testing.T, cluster *Cluster) {
+			crashAll(cluster.Replicas...)
+			require(t, cluster.RunFor(gap))
+			for _, replica := range cluster.Replicas {
+				replica.Start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, workload := bootIdleCluster(t, schema.LatestStateVersion)
+			getAge := func() time.Duration { return cluster.Replicas[3].Node.CommittedView().Seal().Age }
+			startAge, maxStep := getAge(), cluster.Genesis.Parameters.MaxAgeStep()
+			applyFault(t, cluster)
+			startTime := cluster.Now()
+			for offset := -28 * time.Second; offset < 30*time.Second; offset += 8 * time.Second {
+				cluster.Replicas[0].ClockOffset = offset
+				workload.Issue()
+				require(t, cluster.RunFor(time.Second))
+			}
+			require(t, workload.Drain(10*time.Second))
+			workload.Issue()
+			require(t, workload.Drain(time.Second))
+			if gain, limit := getAge()-startAge, cluster.Now()-startTime+maxStep; gain > limit || gain < limit-5*time.Second {
+				t.Errorf("log age has advanced by %v, expected up to 5s less than %v", gain, limit)
+			}
+		})
+	}
+}
