@@ -173,11 +173,12 @@ func (c *call) fallBackToReplicas(rank int) {
 	c.callReplicas()
 }
 
-// acceptsOutageOf reports whether c should reach p even if that has no quorum. A refused ticket gives no reason, so it may mean that.
+// acceptsOutageOf reports whether c should reach p even if that has no quorum. Only a datagram tells of an outage, and silent
+// replicas can take the time for a second ticket. So a read with a final deadline starts with the ticket that needs no quorum.
 func (c *call) acceptsOutageOf(p *Peer) bool {
-	hasRefusedTicket := p.getGrantState().refusedTicketCount > 0 && p.isRefusing(protocol.DialForCalls)
+	mayNeedTicket := p.getGrantState().silenceCount > 0 && !p.isRefusing(protocol.DialForSyncs)
 	isFinalRead := !c.options.IsRedundant && c.scope.IsDeadlineFinal()
-	return c.relayed != nil && (c.relayed.acceptsOutage || hasRefusedTicket && isFinalRead)
+	return c.relayed != nil && (c.relayed.acceptsOutage || mayNeedTicket && isFinalRead)
 }
 
 // sendWithGrant starts the exchange of attempt once its replica admits the host.

@@ -173,6 +173,24 @@ func TestCommandsWithRelaysGetStaleAnswersWithoutAQuorum(t *testing.T) {
 	}
 }
 
+// Beside silent replicas, a command has no time for a refused handshake at each of the others.
+func TestFirstTicketOfACommandsReadNeedsNoQuorum(t *testing.T) {
+	cluster, workload := bootWithRelays(t, 0, 1, 2)
+	workload.Crash()
+	cluster.DropsDatagrams = true
+	crashAll(cluster.Replicas[4:]...)
+	for _, r := range cluster.Relays {
+		r.Crash()
+	}
+	require(t, cluster.RunFor(10*time.Second))
+	command, isAnswered := cluster.StartClient(host.Config{HostKey: workload.Key, Datacenter: "dc0"}), false
+	command.Reader.GetReceipt(command.Lifetime.WithExpectedTimeout(8*time.Second), 1, func(_ read.Entry, err error) { isAnswered = err == nil })
+	require(t, cluster.RunUntil(8*time.Second, "the command has its answer", func() bool { return isAnswered }))
+	if command.ReplicaDialCount != 1 {
+		t.Errorf("the command has dialled replicas %d times, expected once", command.ReplicaDialCount)
+	}
+}
+
 func TestHostReturnsToItsRelaysAsSoonAsTheyWork(t *testing.T) {
 	cluster, workload := bootWithRelays(t, 0, 0, 1)
 	for _, r := range cluster.Relays {

@@ -11,7 +11,7 @@ relays, `crl --allow-stale` failed on all 8. With UDP a stale lookup took 4 to 7
 - It gives no reason, so a call never learned of the outage and never changed its purpose.
 - Each refused attempt of a refresh costs a dial of the budget. The stale sync then had one attempt a second, and no open connection.
 
-**Fix.** A refused ticket holds back only its own purpose. A read with a final deadline follows it with a ticket for stale reads. A refresh asks for that purpose at once while a stale lookup waits.
+**Fix.** A refused ticket holds back only its own purpose. A read with a final deadline followed it with a ticket for stale reads, and [now starts with that](silent-replicas-prevent-stale-crl.md). A refresh asks for that purpose at once while a stale lookup waits.
 The first two changes alone left 1 of 8 lookups failing. Stale lookups now take 3.0 to 4.0 s.
 
 **Cost.** Without UDP a host can have one refused handshake for each purpose in a backoff, where it had one. A command's read that a busy replica has refused may take a grant for syncs.
