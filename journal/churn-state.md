@@ -131,7 +131,7 @@ The test at those sizes found [a bug in the auditor](bugs/audit/index-file-for-e
 
 ## Open
 
-- Repeat the soak on b1d78d9c or later, for two hours. Export `arena.ReadStatistics` as metrics first, so that it separates retained nodes from garbage.
+- [A later soak](limits-at-full-size.md#memory-under-churn) levelled off at 3.5 GB.
 - Tombstones stand in the way of 4 GB: 1.3 GB, because a withheld request is valid for an hour. Keeping them for less needs a new state rule. Without one, leaves without their hash would save 350 MB, and timers and key lists with keys of 8 bytes about 200 MB, on paper.
 - The arena keeps its peak size, since it returns only regions without any node. At a twentieth of the size it had 165 MB after 75 and 150 minutes of churn, and after 210 more without any, when its live nodes were back from 129 to 56 MB.
   A second peak reused those pages, and added none.

@@ -25,6 +25,7 @@ All figures are single runs of 652d57dc, with three sites 70 ms apart and seven 
 
 So H5's 500 sockets are missed at this size. The hosts sent 1.9 million datagrams for grants. My guess is that some were dropped, so that with two replicas paused
 a host saw three silent ones and dialled with a ticket. The sockets would then be handshakes that were about to be refused. No counter separates those.
+The machines also allowed only 20,000 open files, or about 15,000 connections, and these relays had 14,000 each before two were paused. So full relays may be the cause.
 
 ## A burst behind lying relays
 
@@ -41,3 +42,34 @@ Its 6,012 hosts were marked after 18 to 23 s, and no other host was. Half were b
 The generator knows no partitions, so it called the absent endpoints wrong, and that run checks no answer. A replica had 1,034 sockets at the return.
 
 That run showed that [the marks saturate relays](bugs/names/region-loss-saturates-relays.md) once every host resolves names. Such runs left DNS after 29.7 to 33.4 s.
+
+## Memory under churn
+
+`--hosts 30000 --resolvers 200 --duration 15m` and eight `churn` phases, with 1,000,000 instances on 14 small machines without delay. The run ended after five phases and 105 minutes, with 17.5 million entries.
+
+| Minute | 15 | 30 | 45 | 60 | 75 | 90 | 105 |
+|---|---|---|---|---|---|---|---|
+| The largest replica, GB resident | 2.50 | 2.70 | 3.05 | 3.44 | 3.54 | 3.54 | 3.54 |
+
+**The run answers only that question.** I gave it three relays, and did not notice that the machines allow 20,000 open files, fewer than the manual's two for each host.
+Each relay was full at 15,048 connections, and hosts dialled relays 5,800 times a second throughout. I watched the memory and read the report only at the end.
+
+The generator lagged by up to 10 minutes. In the last two phases a quarter of the requests failed, and in the fifth it reported 16,657 answers that lacked endpoints of live hosts.
+The kernel then killed a shard for lack of memory. My guess is that starved hosts without a relay were marked down, but I did not trace it. The leader also changed 18 times.
+The log grew by 3.2 to 3.3 million entries in each phase, but those took 18 to 24 minutes, so the churn was 60 to 85% of the peak. At the full rate the tombstones would take more.
+
+## After the fixes
+
+41e02e3f against 652d57dc, alternately, one run each, with 1 to 2% stolen from the busiest replica:
+
+| | 652d57dc | 41e02e3f |
+|---|---|---|
+| p99 at peak churn; with faults, ms | 331; 403 | 273; 409 |
+| First issuance, s | 36.0, 34.8 | 37.5, 37.9 |
+| Burst with two replicas paused; lying, s | 28.9; 41.7 | 30.4; 35.2 |
+| A region leaves DNS, s | 29.5 | 30.4 |
+
+The newer build replaced its correct leader during both first issuances, and the older one in neither. One member's request had waited 1.4 s for a proposal. The cause is not established.
+The question on lagging members stayed unanswered, since the paused ones were those of the lost region.
+
+On one machine, 9e78b8a3 against 652d57dc in three alternating runs: loopback p99 23 to 26 ms against 28 to 31, 104 to 108 ms against 110 to 111 with two replicas paused, and 160,000 at once in 3.8 to 4.1 s against 4.0 to 4.3.

@@ -107,7 +107,7 @@ Temporary traces at the hosts and replicas showed that the connection and the ac
 | 1 | 70 ms | 89, 87, 89 | 6.6, 4.3, 5.1 |
 
 With the factor 1, the longest waits all began in the first five seconds, and later ones were mostly 1 to 2 s. The earlier form skipped the probe unless a replica had failed, and lost the explanation of an outage whose survivors accept requests.
-The final code has not been measured at this size, nor has a burst at the full size, whose window now starts smaller. Cost: a burst of hosts with different numbers of requests sweeps the trie once for each class.
+A burst at the full size, whose window now starts smaller, has not been measured. Cost: a burst of hosts with different numbers of requests sweeps the trie once for each class.
 
 The final code ran only at half the size, with 500 hosts, five quiet ones and all replicas on one core, side by side with a build from before these changes. Each cell is old; new.
 **It committed about 40% less in each pair, and I did not find why.** The factor 1 had raised the commits on two cores, so the order by classes is a suspect. The first issuance was equally fast in the first pair, and 22% slower in the others, which had the cores swapped.
@@ -117,6 +117,16 @@ The final code ran only at half the size, with 500 hosts, five quiet ones and al
 | 20 ms | 24,934; 15,343 | 83%; 76% | 6.8; 5.9 s |
 | 20 ms | 36,771; 21,431 | 85%; 83% | 5.8; 5.1 s |
 | 70 ms | 30,981; 19,521 | 74%; 83% | 12.6; 4.4 s |
+
+That loss did not show at the full size. f6240dd66 and its parent alternated on a 32-core machine, with `h10` at both round trips and half of `h12` side by side,
+each on two cores of its own. Other tenants slowed the first two pairs, the old build most. Each cell is old; new.
+
+| Case | Commits | Reached a caller, % | Quiet host, longest wait, s |
+|---|---|---|---|
+| 20 ms | 17,853, 26,112, 44,453; 21,617, 37,013, 45,989 | 72, 73, 82; 80, 84, 87 | 25.2, 12.5, 5.3; 11.1, 9.9, 5.0 |
+| 70 ms | 22,924, 24,671, 50,326; 23,205, 37,430, 50,550 | 30, 40, 69; 74, 83, 87 | 22.6, 15.4, 8.6; 10.4, 9.9, 5.5 |
+
+The burst of `h12` took 28.9, 28.8 and 20.1 s, against 20.7, 21.3 and 20.5. In the quiet pair, the first issuance of `h10` was 6 and 12% slower. So the change stays.
 
 ## The rules as built
 

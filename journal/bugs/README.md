@@ -52,6 +52,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A recovery said that it kept every entry, while liars withheld most](recovery/lossless-plan-keeps-withheld-gap.md)
 - [A long loss leaves certificates valid](recovery/lost-certificates-stay-valid.md)
 - [An addition that committed as a recovery completed reused a member ID](recovery/marks-early-addition-reuses-member-id.md)
+- [Members without the history pages stalled a signed recovery](recovery/members-without-pages-stall-a-signed-recovery.md)
 - [Simultaneous key rotations made a recent mirror unusable](recovery/operator-late-rotations-expire-mirror.md)
 - [A loss kept an RSA root's retirement and undid its successor's activation](recovery/operator-loss-demotes-rsa-root.md)
 - [A loss silently removed an extra root that the lost entries had added](recovery/operator-loss-drops-extra-root.md)
@@ -239,6 +240,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [`log search` showed nothing of a large change](audit/operator-search-omits-large-change.md)
 - [A shorter HTTP source made a pruned entry count as unavailable](audit/outdated-source-hides-pruning.md)
 - [A rate limit in front of the log stopped every read](audit/rate-limit-stops-every-read.md)
+- [A key rotation failed a mirror or an audit while two members were silent](audit/rotation-fails-mirror-with-two-silent.md)
 - [An abandoned member failed the audit of the recovered log](audit/skips-abandoned-member-fails-new-audit.md)
 - [The log client took a URL for one plain server](audit/source-is-one-plain-server.md)
 - [The auditor did not warn about a mirror from before a change of the roots](audit/upgrade-auditor-misses-root-change.md)
@@ -335,6 +337,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [As process 1, `septet run` left orphans as zombies](commands/reports-run-pid1-zombies.md)
 - [A command that changed its user outlived a killed `septet run`](commands/reports-run-setuid-command-survives.md)
 - [`septet run` reset ignored signals, and died of SIGRTMIN](commands/reports-run-signals-that-go-hides.md)
+- [A burst of SIGRTMIN made `septet run` drop other signals](commands/run-burst-of-sigrtmin-drops-other-signals.md)
 - [`septet run` passed on only eight signals](commands/run-drops-signals.md)
 - [Each `septet run` left a zombie in a container](commands/run-leaves-zombie-shells.md)
 - [The lost-datacenter runbook made a configuration invalid](commands/runbook-repeats-a-key.md)
@@ -353,6 +356,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Consensus and log time
 
+- [A liar could have logged requests verified without limit](consensus/bundles-repeat-logged-requests.md)
 - [One faulty replica stopped the service with well-formed messages](consensus/byzantine-large-messages-stop-service.md)
 - [A refused admin command exited with 4 while only control operations executed](consensus/cancellation-waits-for-service.md)
 - [Backups replaced a correct leader whose clock was a little behind](consensus/clocks-correct-leader-replaced.md)
@@ -362,9 +366,11 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Repeated calls for one request stopped the event loop, and hid or refused other callers](consensus/duplicate-calls.md)
 - [A removed operator's token could still add entries](consensus/ended-token-logs-cancellations.md)
 - [An enrolment storm deposed correct leaders](consensus/enrolment-deposes-leaders.md)
+- [A flood of stalled bundles multiplied into acknowledgements](consensus/flood-of-stalled-bundles.md)
 - [A `max_clock_skew` below the real skew prevented its own reversal](consensus/k4-clock-skew-blocks-its-reversal.md)
 - [A replica behind a gap verified every proposal again and again](consensus/lagging-replica-verifies-without-bound.md)
 - [A leader had valid requests refused by the order of its batches, and was not replaced](consensus/leader-arranges-refusals.md)
+- [A leader could erase its proposals, and have a member verify others without end](consensus/leader-displaces-its-proposals.md)
 - [A liar made the leader propose its own bundles twice](consensus/leader-repeats-its-own-bundle.md)
 - [A faulty leader or a view change replaced a batch that only logs held](consensus/leader-replaces-executed-batch.md)
 - [A lying replica committed a request that had been reported as rejected](consensus/liar-commits-rejected-request.md)
@@ -372,7 +378,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A lying leader made every issuance time out, and was not replaced](consensus/liars-costly-batches.md)
 - [A lying leader added about 1,000 empty batches a second to the log](consensus/liars-empty-batches.md)
 - [One lying replica raised the cluster-wide alert for slow requests](consensus/liars-slow-requests-alert.md)
-- [A leader can split a clock jump into several steps of the log age (open)](consensus/log-age-after-a-clock-jump.md)
+- [A leader can split a clock jump into several steps of the log age](consensus/log-age-after-a-clock-jump.md)
 - [A long validity lifted the limit on costly refusals](consensus/long-validity-lifts-cost-limit.md)
 - [A new leader proposed a carried-over request again](consensus/new-leader-repeats-request.md)
 - [A request that was rejected at admission committed later](consensus/ordering-admission-refusal-commits.md)
@@ -433,6 +439,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [An instance moves on a mark that does not concern the request](endpoints/move-on-an-unrelated-mark.md)
 - [After a new join, the agent applied the endpoint of a refused service](endpoints/moves-rejoin-applies-refused-endpoint.md)
 - [After a new join, an unusable service made the agent register another service's former address](endpoints/operator-rejoin-registers-former-address.md)
+- [Overdue leases with many leaves waited for idle batches](endpoints/overdue-leases-wait-for-heartbeats.md)
 - [Two liars with wrong clocks had a live host marked down](endpoints/redated-round-repeats-a-liar.md)
 - [Replicas refused the heartbeats of live hosts, and then marked them down](endpoints/refused-heartbeats-mark-live-hosts.md)
 - [After a new join, an unchanged setting made the agent register a former address](endpoints/rejoin-registers-former-address.md)
@@ -455,6 +462,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A revocation changed a caller's default SVID until the renewal](endpoints/standby-revocation-changes-default-svid.md)
 - [A restarted agent that cannot adopt keeps a removed endpoint for 2 minutes](endpoints/successor-keeps-removed-endpoint.md)
 - [A host suspended the paths of its heartbeats, and was marked down after an outage](endpoints/suspended-heartbeat-paths.md)
+- [The tagged endpoints of a large dead process left DNS late](endpoints/tagged-endpoints-leave-late.md)
 - [A program from before state version 3 was no standby](endpoints/tokens-failed-restart-drops-endpoint.md)
 - [A call with an unknown outcome keeps a lost release from being repeated](endpoints/unknown-call-keeps-a-lost-release.md)
 
@@ -522,6 +530,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A delta made a resolver panic](names/delta-reads-a-pruned-node.md)
 - [One liar kept a mirror filling without end](names/fill-under-an-old-head.md)
 - [Lying relays and a forged load held a renewal for up to 16 minutes](names/forged-load-holds-a-renewal.md)
+- [A forged mirror update cost hundreds of megabytes before its verification](names/forged-mirror-update.md)
 - [Dead relays delayed calls by 25 s](names/history-dead-relays-delay-calls.md)
 - [A relay served a revoked host while a replica was partitioned](names/history-relay-serves-revoked-host.md)
 - [Silent relays cost a command one wait for each type of call](names/history-silent-relays-fail-cert-issue.md)
@@ -535,6 +544,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Labels counted as cached endpoints](names/labels-evict-cached-names.md)
 - [One oversized name made a resolver refuse all others](names/large-name-refuses-all-names.md)
 - [A commit delay of over a second refused every lookup](names/late-commits-refuse-lookups.md)
+- [Idle replicas with a high latency granted dials as in a backlog](names/latency-counts-as-backlog.md)
 - [Under load a liar held its hosts' lookups and requests](names/liar-holds-hosts-under-load.md)
 - [A lying replica could lengthen every round of a relay to 0.7 s](names/liar-lengthens-relay-rounds.md)
 - [A liar with a host's address held its renewals](names/liar-with-the-hosts-address-holds-a-renewal.md)
@@ -564,6 +574,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A lookup of two absent records never ended](names/names-two-step-lookup-livelock.md)
 - [A restart lost a pending withdrawal](names/names-withdrawal-forgotten.md)
 - [A host stayed with a relay that dropped its heartbeats](names/pending-sync-ends-a-demotion.md)
+- [Two refusals make a resolver stale at the start of a load](names/refusals-end-a-slow-sync.md)
+- [One host's refused requests made idle replicas grant dials as in a backlog](names/refused-requests-count-as-backlog.md)
 - [The loss of a region saturates the relays of the others (open)](names/region-loss-saturates-relays.md)
 - [A relay gave a host one share for each key that it had just retired](names/relay-admits-retired-keys.md)
 - [Any key could make a relay back off from all replicas](names/relay-charges-replicas-for-a-hosts-call.md)
@@ -576,7 +588,9 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Silent relays kept a resolver from the replicas after an outage](names/relays-prolong-an-outage.md)
 - [Slow relays made agents refuse first lookups](names/relays-slow-relays-refuse-first-lookups.md)
 - [A resolver that had left its relays refused lookups although they worked again](names/resolver-stays-with-failing-replicas.md)
+- [A resolver's restart added load to a slow server](names/restart-loads-slow-server.md)
 - [A small request of a run kept the whole frame alive](names/run-keeps-its-frame-alive.md)
+- [Silent replicas kept a host with dead relays and no UDP from a stale CRL](names/silent-replicas-prevent-stale-crl.md)
 - [A slow round of a relay made all its hosts evict their names](names/slow-round-evicts-names.md)
 - [A stale answer returns to an inherited record](names/stale-answer-returns-to-inherited-record.md)
 - [A stale DNS query waited for a sync that had timed out](names/stale-lookup-waits-for-timed-out-sync.md)
@@ -620,6 +634,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [One host keeps a new root pending](roots/host-postpones-a-root.md)
 - [A CRL expired before the certificate that came with it was renewed](roots/known-crl-expires-between-renewals.md)
 - [A member that rotated its key while behind lost its share of an RSA root](roots/lagging-rotation-loses-rsa-share.md)
+- [Two liars could make a correct replica serve a replaced CRL](roots/liars-confirm-replaced-crl.md)
 - [Two liars held the download of a long CRL without a bound](roots/liars-hold-crl-download.md)
 - [`septet crl` needed a key](roots/operator-crl-needs-key.md)
 - [An older CRL of an extra root replaced a newer one](roots/reports-extra-root-crl-rollback.md)
@@ -685,10 +700,12 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A power loss hid a rollback of the last second's votes](storage/power-loss-hides-a-rollback-of-votes.md)
 - [One liar made the correct members prune retained entries after a recovery](storage/pruning-liar-deletes-retained-entries.md)
 - [The auditor and the snapshot repair ignored a raised retention](storage/raised-retention-is-ignored.md)
+- [A read-only replica served a branch that a recovery had dropped](storage/read-only-replica-serves-a-dropped-branch.md)
 - [A released instance takes memory for the whole certificate lifetime](storage/released-lease-outlasts-its-certificates.md)
 - [`log mirror --repair` kept a damaged page of the epoch chain](storage/repair-keeps-damaged-chain-page.md)
 - [A log with a revoked host and an older token did not replay](storage/replay-drops-barring-tombstone.md)
 - [A restart replayed the withdrawal of a whole fleet](storage/restart-replays-a-whole-withdrawal.md)
+- [A restore made replicas report a damaged chain](storage/restore-reports-a-damaged-chain.md)
 - [A lowered retention made replicas download one snapshot in a loop](storage/retention-lowered-refetches-snapshot.md)
 - [A snapshot that did not fit could stop the replica](storage/snapshot-takes-the-space-of-an-append.md)
 - [A steady load stopped every scrub, and the replacement of a member](storage/steady-load-stops-repairs.md)
@@ -701,6 +718,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [The chaos run counted a signed loss as a violation when a survivor lagged](testing/chaos-survivors-lag-at-the-loss.md)
 - [The history checker refused the revocation of a carried certificate](testing/checker-carried-certificate-revoked.md)
 - [The history checker let an unapplied recovery revoke kept certificates](testing/checker-unapplied-recovery-excuses-revocation.md)
+- [Tests and checkers that were loosened after 846c52b0](testing/loosened-tests-restored.md)
 - [The history checker accepted every name root after a backlog](testing/name-roots-after-a-backlog.md)
 - [A new member lacked a bundle right after its activation](testing/new-member-skips-a-bundle-after-its-acknowledgement.md)
 - [State version 4 removed or renamed 240 tests](testing/replaced-tests-of-version-4.md)
@@ -742,6 +760,8 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A registration without `Address` kept the host's former address](connectors/consul-default-address-outlasts-change.md)
 - [A restored state directory lacked the registrations of Consul's API](connectors/consul-deleted-state-loses-registrations.md)
 - [Consul's API reported live instances as critical while dead members left](connectors/consul-fails-live-instances-in-transition.md)
+- [A change of one route took a live Consul service out of DNS](connectors/consul-route-change-drops-service.md)
+- [A host that was upgraded and moved in one restart kept its former address](connectors/consul-upgrade-keeps-former-address.md)
 - [A Consul check that failed on a full disk passed again after a restart](connectors/disks-consul-failed-save-revives-instance.md)
 - [Consul registrations waited for each other without a quorum](connectors/history-consul-calls-queue-without-quorum.md)
 - [A restart returned a failed Consul instance to DNS](connectors/history-consul-restart-revives-failed-check.md)
@@ -752,6 +772,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [Traefik gave all instances with one service ID the same status](connectors/reports-traefik-same-service-id.md)
 - [Traefik's watch kept routing to a critical instance](connectors/reports-traefik-watch-misses-failures.md)
 - [A restart revived a Consul check whose TTL had expired](connectors/reports-ttl-revived-by-restart.md)
+- [A lagging replica's CRL replaced a command's newer one](connectors/run-gets-older-crl.md)
 - [A command without a next certificate got no CRL after a restart of the agent](connectors/run-refused-claim-keeps-stale-crl.md)
 - [After a revocation and a new join, a caller briefly got another default SVID](connectors/skipped-rejoin-changes-default.md)
 - [A rejected instance that moves to the front blocks a caller's SVIDs after a restart in an outage](connectors/skipped-reorder-blocks-svids.md)
