@@ -11,7 +11,7 @@ Only unreleased code of state version 5 had this bug.
 **Cause.** A batch withdraws 43 such endpoints where it withdrew 1,792. They were scattered over each of the service's 130 sections, so each leaf had about nine
 nodes of its own to hash, in place of three.
 
-**Fix.** Every section sorts its leaves by the hash of the instance. A marked incarnation now takes its turns in that order, so the leaves of a batch are neighbours. The budget is unchanged. The script gives 26 s, in one run.
+**Fix.** Every section sorts its leaves by the hash of the instance. A marked incarnation now takes its turns in that order, so the leaves of a batch are neighbours. The budget is unchanged. The script gives 25 and 26 s.
 
 | One replica withdraws those endpoints | Batches | Processor time |
 |---|---|---|
@@ -22,7 +22,8 @@ nodes of its own to hash, in place of three.
 A larger budget would bring back the stall. Withdrawing members before tags would leave the names of the tags as late.
 
 **Cost.** The first turn reads and sorts all registrations of the incarnation, and keeps 64 bytes for each until the last. A deferred turn does not sort, since a batch can have 1,792 of those.
-I first sorted every incarnation, which added 10% to `BenchmarkRegionLoss`. Those with up to 48 registrations now keep their order.
+With every incarnation sorted, `BenchmarkRegionLoss` took 10% longer, so those with up to 48 registrations keep their order. That has not been shown to help:
+on a noisy machine it was still slower in 9 of 11 pairs of runs, by about as much.
 The gain falls with the dead process's share of the service: many small processes still withdraw scattered leaves. A return from a mark, and a transition, keep theirs too.
 
 **Test.** `TestMarkedEndpointsLeaveInTheOrderOfTheirLeaves` in `internal/state`.
