@@ -149,6 +149,16 @@ func TestCommandInheritsAnIgnoredInterrupt(t *testing.T) {
 	startRunner(t, runner)("ignored")
 }
 
+func TestKnownBugCommandDoesNotInheritAnIgnoredTermination(t *testing.T) {
+	const prefix, printMask = "trap '' TERM 35; exec ", "grep SigIgn /proc/self/status"
+	expected := testutil.Must(exec.Command("/bin/sh", "-c", prefix+printMask).Output())
+	runner := newRoleCommand("runner")
+	runner.Path, runner.Args = "/bin/sh", []string{"sh", "-c", prefix + `"$0" ` + printMask, runner.Path}
+	if output := testutil.Must(runner.Output()); string(output) == string(expected) {
+		t.Error("the command ignores both signals, so the bug is fixed: invert this test, and remove the known issue")
+	}
+}
+
 func TestCommandInheritsExactlyTheIgnoredSignals(t *testing.T) {
 	const printMask = "grep SigIgn /proc/self/status"
 	for _, names := range []string{"HUP", "QUIT PIPE", "PIPE USR2 XFSZ 34", "INT QUIT ABRT USR1 ALRM XCPU VTALRM IO PWR"} {
