@@ -64,3 +64,5 @@ stopped comparing every head once a service with 2,048 leaves of options had a l
 `BenchmarkStorm` and `BenchmarkRegionLoss`, in three alternating runs on an idle machine, show no change of a first issuance, a renewal or a region's loss.
 
 `TestNoBatchHasWorkInProportionToTheFleet` counts the records and leaves of every batch, and fails for a type of operation that it has not measured.
+
+`BenchmarkRegionLoss -hosts 60000 -instances 600000` on four cores, alternating: the loss took 2.65, 2.14 and 2.08 s before all these changes, and 2.20, 2.82 and 1.77 s after them.

@@ -371,6 +371,7 @@ The open ones are in the [known issues](../../README.md#known-issues).
 - [A replica behind a gap verified every proposal again and again](consensus/lagging-replica-verifies-without-bound.md)
 - [A leader had valid requests refused by the order of its batches, and was not replaced](consensus/leader-arranges-refusals.md)
 - [A leader could erase its proposals, and have a member verify others without end](consensus/leader-displaces-its-proposals.md)
+- [A leader can hold the log age if certificates last about 10 s (open)](consensus/leader-holds-the-age-at-short-lifetimes.md)
 - [A liar made the leader propose its own bundles twice](consensus/leader-repeats-its-own-bundle.md)
 - [A faulty leader or a view change replaced a batch that only logs held](consensus/leader-replaces-executed-batch.md)
 - [A lying replica committed a request that had been reported as rejected](consensus/liar-commits-rejected-request.md)
