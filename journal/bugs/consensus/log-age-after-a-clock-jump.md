@@ -67,3 +67,6 @@ Those two costs are derived, not measured. State version 4 keeps the bug, since 
 - `state.TestMaxAgeLimitsTheStepOfABatchAndReplays`
 
 They replace two expected failures of the state machine. The simulator's checker is unchanged.
+
+**A second reader** found [a regression at the shortest lifetimes](leader-holds-the-age-at-short-lifetimes.md), and measured the cost in the simulator. Forty seeds of pauses, restarts, skews and jumps
+had 337 view changes against 265 under version 4, and a slowest write of 2.6 s against 1.4. None stalled. Pauses, a cold restart and the upgrade held on real processes.
